@@ -18,6 +18,15 @@ def call(most: int, function: Callable[..., Any], *arguments: Any) -> Any:
     return function(*arguments)
 
 
+def in_order(function: Callable[..., Any], *arguments: Any) -> Any:
+    """Marks the task of an `apply` that has no callers. Its function gets the steps in their order."""
+    return function(*arguments)
+
+
+def is_in_order(details: Sequence[Any]) -> bool:
+    return any(detail is in_order for detail in details[:2])
+
+
 def most_callers(details: Sequence[Any]) -> int:
     """How many callers a task with these details may have, or 0 if it is an ordinary task."""
     return next((details[place + 1] for place, detail in enumerate(details[:2]) if detail is call), 0)

@@ -190,6 +190,10 @@ class _Step:
     unsent_bytes: int = 0
     saved_ranks: int = 0
     calls: remote_calls.RemoteCalls = field(default_factory=remote_calls.RemoteCalls)
+    called: set[int] = field(default_factory=set)
+    """The numbers of those tasks in `Runner._in_order` that have run."""
+    held_back: list[_Task] = field(default_factory=list)
+    """Those that have their inputs, and wait for their call of an earlier step."""
     remark: str = ""
     imports: bytes = b""
     """What the imports of the executors that have worked on it so far have read."""
@@ -383,6 +387,7 @@ class Runner:
             self._runnable.remove(number)
         if not step.unfinished:
             del self._steps[number]
+            self._release_held_back()
             if not self._load.is_caller:  # A caller may be asked for another call of the same step.
                 self._finished.add(number)
             self._emit(Finished(self._load.epoch, number))
@@ -401,6 +406,8 @@ class Runner:
         """The slots of the analyst's own arrays, as far as those stay on this worker."""
         self._remote: dict[int, _Task] = {}
         """By number, the tasks that callers run."""
+        self._in_order: set[int] = set()
+        """The numbers of the tasks that run for one step after another."""
         self._turns = count()
         self._static: set[int] = set()
         self._in_place: set[int] = set()
@@ -452,6 +459,7 @@ class Runner:
         except (Exception, SystemExit) as error:
             self._emit(Loaded(load.epoch, failures.explain(error)))
             return
+        self._in_order = {n for n, task in tasks.items() if remote_calls.is_in_order(task.details)}
         if load.callers:
             self._remote = {n: task for n, task in tasks.items() if remote_calls.most_callers(task.details)}
         if load.is_caller:
@@ -510,6 +518,7 @@ class Runner:
             del self._times[step]
         self._steps = {number: step for number, step in self._steps.items() if number >= first}
         self._runnable &= self._steps.keys()
+        self._release_held_back()
         self._unplanned = {number: size for number, size in self._unplanned.items() if number >= first}
         self._unplanned_bytes = sum(self._unplanned.values())
         self._finished = {number for number in self._finished if number >= first}
@@ -662,6 +671,8 @@ class Runner:
             task = step.ready.pop()
             if task.number in self._remote and self._awaits_caller(step, task):
                 continue
+            if task.number in self._in_order and self._awaits_earlier_step(step, task):
+                continue
             if task.function and not task.binding and self._binds(step, task):
                 if self._ordered:
                     break
@@ -720,6 +731,24 @@ class Runner:
             calls.returned[number], calls.caller, calls.waiting = value, None, []
         elif number in self._slots:
             _flow.provide(step.tables, self._slots[number], value)
+
+    def _awaits_earlier_step(self, step: _Step, task: _Task) -> bool:
+        """After a fault, a later step's inputs may come first. Its result would have to wait in any case."""
+        earlier = (other for other in self._steps.values() if other.number < step.number)
+        if any(other.window is not None and task.number not in other.called for other in earlier):
+            step.held_back.append(task)
+            return True
+        step.called.add(task.number)
+        self._release_held_back()
+        return False
+
+    def _release_held_back(self) -> None:
+        """Each of those tasks looks again whether it has to wait."""
+        for step in self._steps.values() if self._in_order else ():
+            if step.held_back:
+                step.ready += step.held_back
+                step.held_back.clear()
+                self._wake(step)
 
     def _awaits_caller(self, step: _Step, task: _Task) -> bool:
         """Whether the task's value has yet to come from a caller, which is asked as soon as may be."""

@@ -65,6 +65,26 @@ def done(step, status="ok", copies=None):
     return [Outcome(7, step, status, copies=copies), Finished(7, step)]
 
 
+@pytest.mark.parametrize("first", ["comes late", "is given up", "fails before the call"])
+def test_the_function_of_apply_gets_the_steps_in_their_order(first):
+    def check(block):
+        if first == "fails before the call" and block.size and block.max() == DATA[0].max():
+            raise ValueError
+        return block
+
+    seen = []
+    tally = X.map_blocks(check).apply(lambda step: seen.append(0) or len(seen), shape=(), dtype=int)
+    driver = Driver(tally)
+    driver.pieces(2)
+    driver.pieces(1)
+    assert driver.tell(Begin(0, []), Begin(1, []), Begin(2, [])) == []
+    if first != "is given up":
+        driver.pieces(0)
+    outputs = zip(driver.tell(Retain(first == "is given up", [])), driver.payloads, strict=True)
+    values = {output.step: pickle.loads(payload) for output, payload in outputs if payload}
+    assert values == ({0: 1, 1: 2, 2: 3} if first == "comes late" else {1: 1, 2: 2})
+
+
 def test_a_later_step_does_not_wait_for_an_earlier_one_and_the_earliest_runs_first():
     driver = Driver(X.sum(1))
     driver.pieces(2)

@@ -46,7 +46,7 @@ class Applied(Passing):
     def build(self, graph: Graph, regions: Regions, lag: int) -> Tasks:
         home = COORDINATOR if self.concurrent > 1 else NOWHERE
         joined, inputs = whole_steps(graph, self.arguments, lag, home)
-        marks = (remote_calls.call, self.concurrent) if self.concurrent > 1 else ()
+        marks = (remote_calls.call, self.concurrent) if self.concurrent > 1 else (remote_calls.in_order,)
         return graph.add(CALL, (*marks, self._function, joined), inputs, self.nbytes(regions), home)
 
 
