@@ -26,3 +26,7 @@ The range still counts in `replay`, and for the arrays of netCDF4, h5py, Zarr an
 
 A dead cell that only a `valid_range` marks is data if xarray opened the file, as it is in xarray and was in `b4ebbfcf`. The manual says so.
 The cases of 5501 and 5624 demand NaN there, as the manual did then. The tester `functions`, which wrote neither, agrees with the limit, and asked to keep them with xarray's answer. That is `test_a_dead_cell_is_data_however_xarray_has_joined_cropped_or_transposed_its_files`. Three unit tests of the last rule went with it, and a fourth no longer has xarray among its openers.
+
+## Since 0.8.0
+
+A dead cell that passes for data is a wrong answer, whoever else gives it too. So a value outside the range is now refused. That needs no history either, and spares every array whose values all lie within. See [5233](bugs/5233-converted-file-loses-its-valid-range.md).

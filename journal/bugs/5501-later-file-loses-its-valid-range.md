@@ -1,6 +1,6 @@
 # 5501: Missing values are data in a crop of several files, or in a group
 
-State: a limit that the manual states. Harm: wrong. Found by the tester `connectors`, a model.
+State: fixed. Harm: wrong. Found by the tester `connectors`, a model.
 
 ## How it showed
 
@@ -27,3 +27,7 @@ See that entry.
 ## What else was tried or weighed
 
 A second rule looked for the values in all groups of the file, and refused an array that it could not place. It missed a file that was written anew, and left 5622 to 5624.
+
+## Since then
+
+Such a value is refused. [5233](5233-converted-file-loses-its-valid-range.md) has the rule, its test and its cost.

@@ -1,6 +1,6 @@
 # 5624: Missing values are data once a file that was opened with Dask is transposed
 
-State: a limit that the manual states. Harm: wrong. Found by the tester `clients`, a model.
+State: fixed. Harm: wrong. Found by the tester `clients`, a model.
 
 ## How it showed
 
@@ -22,3 +22,7 @@ None. The case demands another answer than the analyst's own Python gives.
 ## Cost
 
 See that entry.
+
+## Since then
+
+Such a value is refused. [5233](5233-converted-file-loses-its-valid-range.md) has the rule, its test and its cost.

@@ -2,7 +2,7 @@
 
 import mmap
 import sys
-from collections.abc import Mapping
+from collections.abc import Iterator, Mapping
 from pathlib import Path
 from typing import Any
 
@@ -118,10 +118,17 @@ class Missing:
         low, high = map(bound, ends)
         self._low, self._high = (high, low) if encoding.get("scale_factor", 1) < 0 else (low, high)
 
-    def as_nan(self, values: NDArray[Any]) -> NDArray[Any]:
+    def _masks(self, values: NDArray[Any]) -> Iterator[NDArray[np.bool_]]:
         for test, number in (np.equal, self._unwritten), (np.less, self._low), (np.greater, self._high):
-            if number is None or not (is_missing := test(values, number)).any():
-                continue
+            if number is not None and (is_missing := test(values, number)).any():
+                yield is_missing
+
+    def first_in(self, values: NDArray[Any]) -> Any:
+        """One of the values that is missing, or None."""
+        return next((values[is_missing][0] for is_missing in self._masks(values)), None)
+
+    def as_nan(self, values: NDArray[Any]) -> NDArray[Any]:
+        for is_missing in self._masks(values):
             if values.dtype.kind != "f":
                 raise ValueError(
                     f"it holds {values[is_missing][0]}, which is its fill value or outside its valid range, "

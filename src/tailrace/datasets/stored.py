@@ -136,8 +136,26 @@ class _Xarray(Described):
 
     @cached_property
     def attrs(self) -> Mapping[str, Any]:
-        """xarray applies no valid range, and keeps one through maths and joins, after which it is untrue."""
         return {key: value for key, value in self.array.attrs.items() if not str(key).startswith("valid_")}
+
+    @cached_property
+    def _outside_range(self) -> netcdf.Missing:
+        return netcdf.Missing(self.stored_dtype, self.encoding, None, self.array.attrs)
+
+    def marked(self, values: NDArray[Any]) -> NDArray[Any]:
+        """xarray applies no valid range, and keeps one through maths and joins, after which it is untrue."""
+        values = super().marked(values)
+        if values.dtype.kind in "iuf" and (outside := self._outside_range.first_in(values)) is not None:
+            raise ValueError(
+                f"it holds {outside}, outside the valid range in its attributes, and xarray does not say "
+                "whether that still applies. If it does, mask such values with `where`. If not, delete "
+                "`valid_range`, `valid_min` and `valid_max` from the array's `attrs`"
+            )
+        return values
+
+    def load(self) -> NDArray[Any]:
+        """Coordinates and times have no missing values, so there a range can only be out of date."""
+        return super().marked(self.decoded(()))
 
     @cached_property
     def coords(self) -> Mapping[str, PlainArray]:

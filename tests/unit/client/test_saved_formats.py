@@ -1,6 +1,6 @@
 """A file gives the same values and times whichever library opens it, and as `replay` opens it."""
 
-from contextlib import nullcontext
+from contextlib import nullcontext, suppress
 from functools import partial
 
 import h5py
@@ -31,6 +31,13 @@ def read(opener, path, name="phi"):
     with opener(path) as file:
         results = tailrace.evaluate(lambda arrays: {"it": arrays[name]}, file)["it"]
     return [result.time for result in results], np.array([result.value for result in results])
+
+
+def read_without_range(dataset):
+    """It is refused as long as it has a range that some of its values lie outside of."""
+    with pytest.raises(ValueError, match="outside the valid range in its attributes"):
+        read(nullcontext, dataset)
+    return read(nullcontext, dataset.assign(phi=dataset["phi"].drop_attrs(deep=False)))[1]
 
 
 def write_netcdf(path, times=TIMES, dim="time", form="NETCDF4", **attributes):
@@ -249,7 +256,7 @@ def test_a_valid_range_counts_in_any_type_but_not_for_what_is_computed_from_it(t
     assert_array_equal(read(open_arrays, path)[1], np.where(PHI, PHI, np.nan))
     with xr.set_options(keep_attrs=True):
         lower = xr.open_zarr(path, consolidated=False) - 273
-    assert_array_equal(read(nullcontext, lower)[1], PHI - 273)
+    assert_array_equal(read_without_range(lower), PHI - 273)
 
 
 @pytest.mark.parametrize("dim", ["t", "frame"])
@@ -270,19 +277,20 @@ def test_whole_times_with_any_unit_of_time_win_over_the_dates_of_writing(unit):
 
 @pytest.mark.parametrize("options", [{}, {"chunks": {}}, {"engine": "scipy"}], ids=str)
 @pytest.mark.parametrize("cells", [np.s_[:], np.s_[1:], np.s_[:, 2]], ids=str)
-def test_an_xarray_array_with_a_valid_range_is_taken_as_xarray_shows_it(options, cells, tmp_path):
+def test_no_cell_that_was_assigned_in_xarray_is_masked_by_its_files_range(options, cells, tmp_path):
     saved = xr.Dataset({"phi": (("time", "x"), PHI, {"valid_range": [1, 20.0]})})
     saved.to_netcdf(path := tmp_path / "run.nc", format="NETCDF3_CLASSIC")
     with xr.open_dataset(path, **options) as file:
         file["phi"][cells] *= 1000
-        assert_array_equal(read(nullcontext, file)[1], file["phi"])
+        assert_array_equal(read_without_range(file), file["phi"])
 
 
 def test_the_first_files_valid_range_masks_nothing_of_the_later_ones(tmp_path):
     for number, scale in enumerate([1, 100]):
         variable = ("time", "x"), PHI[1:2] * scale, {"valid_max": 20.0 * scale}
         xr.Dataset({"phi": variable}, {"time": [number]}).to_netcdf(tmp_path / f"{number}.nc")
-    assert_array_equal(read(xr.open_mfdataset, f"{tmp_path}/*.nc")[1], [PHI[1], PHI[1] * 100])
+    with xr.open_mfdataset(f"{tmp_path}/*.nc") as both:
+        assert_array_equal(read_without_range(both), [PHI[1], PHI[1] * 100])
 
 
 def test_a_series_of_files_from_netcdf4_is_read_with_its_times_and_fill_values(tmp_path):
@@ -328,13 +336,23 @@ def test_a_variable_of_a_series_has_its_times_unless_the_files_disagree_or_are_c
         times()
 
 
-def test_a_dead_cell_is_data_however_xarray_has_joined_cropped_or_transposed_its_files(tmp_path):
+def test_a_dead_cell_is_never_data_however_xarray_has_joined_cropped_or_converted_its_files(tmp_path):
     for number in range(2):
         variable = ("x", "time"), [[1.0], [-999.0]], {"valid_range": [0.0, 100.0]}
         xr.Dataset({"phi": variable}, {"time": [number + 0.5]}).to_netcdf(tmp_path / f"{number}.nc")
     with xr.open_mfdataset(f"{tmp_path}/*.nc") as both:
-        for dataset in both, both.transpose("time", ...), both.sel(time=slice(1, None)), both.compute():
-            assert read(nullcontext, dataset)[1][-1].tolist() == [1, -999]
+        cropped = both.sel(time=slice(1, None)), both.where(both.time > 1, drop=True)
+        for dataset in both, both.transpose("time", ...), *cropped, both.compute(), both.astype("f4"):
+            assert read_without_range(dataset)[-1].tolist() == [1, -999]
+            assert_array_equal(read(nullcontext, dataset.where(dataset.phi >= 0))[1][-1], [1, np.nan])
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="bug 5233")
+def test_nor_is_one_of_a_packed_file_once_xarray_has_forgotten_the_packing(tmp_path):
+    attributes = {"valid_range": np.int16([-1000, 1000]), "scale_factor": 0.01}
+    xr.Dataset({"phi": (("time", "x"), np.int16([[100, -9999]]), attributes)}).to_netcdf(tmp_path / "run.nc")
+    with xr.open_dataset(tmp_path / "run.nc") as file, suppress(ValueError):
+        assert np.isnan(read(nullcontext, file.astype("f4"))[1][0, 1])
 
 
 @pytest.mark.parametrize("library", ["h5py", "netCDF4", "xarray", "zarr"])
