@@ -12,6 +12,7 @@ from tailrace.errors import ClusterError
 from tailrace.net.calls import PATIENCE_S, Caller, HungUpError
 from tailrace.net.waiting import Waiting, logger
 from tailrace.protocol.control.placement import Placement
+from tailrace.protocol.control.run_state import RunState
 from tailrace.protocol.state.legs import NO_LEG, Leg
 from tailrace.protocol.state_machine import SCHEDULER, TICK_S, Message, Payload
 from tailrace.protocol.wire import documents
@@ -66,6 +67,11 @@ class Directory:
     async def describe(self) -> m.Overview:
         question = self._question
         return self._remember(question, (await self.ask(question, m.Overview))[0])
+
+    async def run_state(self) -> RunState:
+        question = self._question
+        overview, _ = await self.ask(replace(question, with_run_state=True), m.Overview)
+        return self._remember(question, overview).run_state or RunState()
 
     async def present_placement(self) -> Placement:
         await self.present_overview()

@@ -20,6 +20,7 @@ from tailrace.net import loops
 from tailrace.protocol.control.job_records import JobVersion
 from tailrace.protocol.control.jobs import COORDINATOR, LENDER_ENDED, AnalysisSpec, JobSpec
 from tailrace.protocol.control.placement import Pipeline, Placement
+from tailrace.protocol.control.run_state import RunState
 from tailrace.protocol.state.legs import NO_LEG, Leg
 from tailrace.protocol.state_machine import SCHEDULER
 from tailrace.protocol.wire import fragments
@@ -100,7 +101,8 @@ def with_state_of_job(
     """
     from tailrace.graph.compile.borrowing import borrow
 
-    found = {}
+    found: dict[str, JobSpec] = {}
+    lenders: list[Pipeline] = []
     for job in placement.fed():
         if job.is_peek or name not in (None, job.name):
             continue
@@ -111,10 +113,11 @@ def with_state_of_job(
             for pipeline, other in zip(job.pipelines, analyses, strict=True)
             for spec in compiled.like(version, has_history=bool(other.states.history))
         )
-        for pipeline, other, spec in pairs:
+        is_lent = job.name in found
+        for pipeline, other, spec in () if is_lent else pairs:
             (own,) = spec.analyses
             if (
-                job.name in found
+                pipeline in lenders
                 or pipeline.id in ended
                 or (pipeline.past and pipeline.past.signature.is_padded)
                 or other.steps != own.steps
@@ -122,7 +125,8 @@ def with_state_of_job(
             ):
                 continue
             if borrowing := borrow(own, pipeline.id, loops.call(_with_program(directory, pipeline, other))):
-                found[job.name] = replace(spec, analyses=[borrowing])
+                found.setdefault(job.name, replace(spec, analyses=[borrowing]))
+                lenders.append(pipeline)
     if len(found) > 1:
         raise JobRefused(f"the jobs {list(found)} all carry the state of this peek: choose one with job=")
     if not found:
@@ -134,7 +138,30 @@ def with_state_of_job(
             "reduced value, as long as that takes something from every rank's block. A sketched POD keeps "
             'its modes only at the points that its job publishes: for others, give that job method="full".'
         )
+    if len(lenders) > 1:
+        _require_same_steps(lenders, loops.call(directory.run_state()))
     return found.popitem()[1]
+
+
+def _require_same_steps(lenders: list[Pipeline], run_state: RunState) -> None:
+    """Each analysis of a job has a state of its own, which may have begun later, or have missed steps."""
+    covered = {}
+    for lender in lenders:
+        watermark, past = run_state.watermark_of(lender), lender.past
+        since, coverage = watermark.since, watermark.coverage
+        if since is None and past and past.origin:
+            since, coverage = past.origin.since, past.coverage
+        covered[lender.name] = (
+            lender.steps.start if since is None else since,
+            coverage.gaps,
+            coverage.failed_checksum,
+        )
+    if len({*covered.values()}) > 1:
+        named = " and ".join(f"{name!r} (since step {since})" for name, (since, *_) in covered.items())
+        raise JobRefused(
+            f"the analyses {named} all carry the state of this peek, but have not taken in the same steps. "
+            "Publish the value from the one that you mean, or replace the job by one without the others"
+        )
 
 
 async def _with_program(directory: Directory, pipeline: Pipeline, spec: AnalysisSpec) -> AnalysisSpec:

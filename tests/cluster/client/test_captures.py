@@ -6,7 +6,7 @@ import subprocess
 import sys
 import threading
 from concurrent.futures import ThreadPoolExecutor
-from contextlib import contextmanager
+from contextlib import ExitStack, contextmanager
 
 import numpy as np
 import pytest
@@ -169,6 +169,38 @@ class Ramp:
         phi = self.patterns[0] * (step % 2) * 5 + self.patterns[1] * step / 100
         phi[-1, -1] = step / 1000
         return phi
+
+
+@pytest.mark.parametrize("other", ["is alike", "is younger", "has failed"])
+def test_a_peek_is_refused_if_two_analyses_of_a_job_have_its_state_over_other_steps(cluster, client, other):
+    def check(now, time):
+        if other == "has failed" and time == 1:
+            raise ValueError
+        return 0
+
+    def first(arrays):
+        return {"mean": tailrace.time_average(arrays["phi"])}
+
+    def both(arrays):
+        phi = arrays["phi"]
+        return {"checked": tailrace.time_average(phi).apply(check, phi.time, shape=(), dtype=int)} | first(
+            arrays
+        )
+
+    with run(cluster, {"phi": np.ones((10_000, 7, 5))}, SPLITS) as ranks, ExitStack() as at_end:
+        job = client.submit(first if other == "is younger" else both, name="edge")
+        ranks.put(4)
+        if other == "is younger":
+            job = client.submit(both, name="edge", replace=True)
+        at_end.callback(job.cancel)
+        with stepping(ranks):
+            next(result for result in job.results("checked", timeout=60) if result.step > 8)
+            mean = tailrace.time_average(client.array("phi"))
+            if other == "is alike":
+                np.testing.assert_allclose(client.peek(mean, timeout=60), 1)
+                return
+            with pytest.raises(tailrace.JobRefused, match=r"'checked' .* 'mean' \(since step 0\)"):
+                client.peek(mean, timeout=60)
 
 
 def test_a_peek_takes_a_mean_or_a_mode_from_the_state_of_a_running_job(tmp_path):

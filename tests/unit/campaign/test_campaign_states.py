@@ -394,7 +394,7 @@ def test_format_1_need_not_list_the_grid_behind_a_captured_average():
 def test_a_sample_has_its_coverage(number, failed):
     history = files.read_history(SAMPLE.with_name(f"gaps-states-{number}"))
     latest = {state.analysis: state.coverage for state in history.snapshots}
-    assert latest == {"average": (((4, 5, False),), failed, None)}
+    assert latest == {"average": (((4, 5, False),), failed, None, 0)}
     assert "left out step 7, whose time went back" in history.snapshots[-1].remark
 
 

@@ -6,6 +6,7 @@ is not among the gaps, since it has a result of its own that says so.
 
 from collections.abc import Iterable
 from typing import NamedTuple
+from zlib import crc32
 
 MOST_GAPS = 8
 """Every record carries the gaps. Beyond this many, the two oldest are listed as one."""
@@ -37,15 +38,18 @@ class Coverage(NamedTuple):
     """
     went_back: int | None = None
     """The first step after the state's last whose time went back, but which made no state. See `clocks`."""
+    failed_checksum: int = 0
+    """Of all steps that failed or were lost. It tells like states apart for a peek, and is not saved."""
 
     def with_failed(self, steps: Iterable[int]) -> "Coverage":
-        if self.failed is None:
-            return self
-        return self._replace(failed=(*self.failed, *steps)[:MOST_FAILED])
+        steps = tuple(steps)
+        failed = None if self.failed is None else (*self.failed, *steps)[:MOST_FAILED]
+        checksum = crc32(b"".join(b"%d " % step for step in steps), self.failed_checksum)
+        return self._replace(failed=failed, failed_checksum=checksum)
 
     def without_lags_from(self, step: int) -> "Coverage":
         """No lag is to reach across this step. That is safe if it is not known which steps have failed."""
-        return self.with_failed([step] * MOST_FAILED)
+        return self._replace(failed=self.with_failed([step] * MOST_FAILED).failed)
 
     def without(self, steps: range) -> "Coverage":
         """Adds a gap for these steps, if there are any."""
