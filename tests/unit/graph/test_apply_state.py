@@ -177,7 +177,7 @@ def idle():
     [
         (lambda state, step: (state, state["first"] is UNSET), {"first": UNSET}),
         (lambda state, step: (state, [UNSET].count(state)), UNSET),
-        (lambda state, step: (state, ION is state[0]), [ION]),  # noqa: SIM300
+        (lambda state, step: (state, ION is state[0]), [ION]),
         (lambda state, step: (state, state.name == ION), Named(ION)),
         (lambda state, step: (state, state[ION, 0]), Counter({(ION, 0): 1})),
         (lambda state, step: (state, MASSES.get(state, 0)), ION),
