@@ -19,7 +19,7 @@ class Markers(NamedTuple):
     """In a copy, an empty one is filled with what the values before it have reached."""
 
     objects: Sequence[Any] = ()
-    """The analyst's functions and objects that equal only themselves, and any such objects without contents."""
+    """What equals only itself: the analyst's functions and objects, and any object without contents."""
     compared: Sequence[Any] = ()
     """Those of them whose identity the function may ask for."""
 
@@ -43,8 +43,8 @@ class Markers(NamedTuple):
             if id(item) in shared and id(item) in compared:
                 raise ValueError(
                     f"the state and its function share {item!r}, which equals only itself. The state is "
-                    "copied on each step, so the two would differ. As a marker or a key, use None, a string or "
-                    "an Enum. Otherwise give the state a copy.copy() of it, or make its class a dataclass"
+                    "copied on each step, so the two would differ. As a marker or a key, use None, a string "
+                    "or an Enum. Otherwise give the state a copy.copy() of it, or make its class a dataclass"
                 )
 
 

@@ -73,6 +73,24 @@ def test_an_operand_from_an_opened_file_keeps_its_values_in_a_transcript(open_fi
     assert np.sum(sim.values(weighted)) == 8
 
 
+@pytest.mark.parametrize("encoding", [{}, {"dtype": "i2", "scale_factor": 0.5, "_FillValue": -1}])
+@pytest.mark.parametrize("turn", [lambda w: w.T, lambda w: w[::-1].T[:, ::-1], lambda w: w.T.isel(x=[0, 1])])
+def test_so_does_a_transposed_array_as_an_operand_and_in_a_function(turn, encoding, tmp_path):
+    values, path = np.arange(6.0).reshape(2, 3), tmp_path / "weights.nc"
+    xr.Dataset({"w": (("y", "x"), values.T)}).to_netcdf(path, encoding={"w": encoding})
+    sim = Simulation({"u": np.ones((1, 2, 3))})
+    run = SimpleNamespace(id=Leg("run"), layouts={"u": replace(sim.layouts["u"], labels=Labels(("x", "y")))})
+    with xr.open_dataset(path) as file:
+        u, weights = noting.noted_arrays(run)["u"], turn(file["w"])
+        analyses = {
+            "operand": u * weights,
+            "held": u.apply(lambda _: weights.values, shape=(2, 3), dtype=float),
+        }
+    path.unlink()
+    for analysis in transcripts.rebuilt(analyses, run).values():
+        np.testing.assert_array_equal(sim.values(analysis), [values])
+
+
 @pytest.mark.parametrize(
     "open_file", [lambda path: zarr.open_array(path / "w"), lambda path: zarr.open_group(path, mode="r")]
 )

@@ -41,6 +41,8 @@ class LazyArrays:
             # xarray wraps every variable of an opened file in one of these, also inside a Dask graph.
             is_read = type(item.array).__name__ == "NumpyIndexingAdapter"
             return None if is_read else (_xarray, (self._values(item),))
+        if _is_unwrapped(item):
+            return _xarray, (self._values(item),)
         if is_in_zarr_store(item):
             if is_a(item, "zarr", "Array") and (item.read_only or self._are_operands):
                 return _zarr, (item.metadata, item.path, self._values(item))
@@ -73,6 +75,15 @@ def is_a(item: Any, module: str, name: str) -> bool:
     return isinstance(kind, type) and issubclass(type(item), kind)
 
 
+def _is_unwrapped(item: Any) -> bool:
+    """Whether it is a view of a file's array that has lost its `CopyOnWriteArray`, as a transpose does."""
+    inner = item
+    while is_a(inner, "xarray.core.indexing", "ExplicitlyIndexed") and hasattr(inner, "array"):
+        if is_a(inner := inner.array, "xarray.core.indexing", "CopyOnWriteArray"):
+            return False
+    return inner is not item and is_a(inner, "xarray.backends.common", "BackendArray")
+
+
 def is_in_zarr_store(item: Any) -> bool:
     """A store in memory is copied with its values."""
     is_zarrs = any(is_a(item, "zarr", name) for name in ("Array", "AsyncArray", "Group", "AsyncGroup"))
@@ -84,6 +95,8 @@ def _read_whole(item: Any) -> Any:
     with duplicated(pickle.dumps(item)) as duplicate:
         if is_a(item, "zarr", "Array"):
             return np.asarray(duplicate[whole])
+        if not is_a(item, "xarray.core.indexing", "CopyOnWriteArray"):
+            return np.array(duplicate.get_duck_array())
         return np.array(duplicate[import_module("xarray.core.indexing").BasicIndexer(whole)].get_duck_array())
 
 
