@@ -1,6 +1,6 @@
 # 1366: A changed number in an installed package is still ignored
 
-State: a limit, which the manual states. Harm: wrong. Found by the tester of analysts' code.
+State: partly fixed. Harm: wrong. Found by the tester of analysts' code.
 
 ## How it showed
 
@@ -29,3 +29,5 @@ Nothing else was tried.
 ## Since 0.6.0
 
 That fix went with the search for settings. An installed package now travels by name, as in cloudpickle, unless it is registered there. See [one copy for each call](../one-copy-for-each-call.md).
+
+What is left of it counts as [4613](4613-workers-use-other-settings.md).

@@ -1,6 +1,6 @@
 # 1455: An unchanged generator goes along with a setting
 
-State: a limit, which the manual states. Harm: wrong. Found by the second tester of analysts' code. The fix of [1361](1361-setting-cuts-shared-memory.md) caused it, so no release has it.
+State: partly fixed. Harm: wrong. Found by the second tester of analysts' code. The fix of [1361](1361-setting-cuts-shared-memory.md) caused it, so no release has it.
 
 ## How it showed
 
@@ -29,3 +29,5 @@ Nothing else was tried.
 ## Since 0.6.0
 
 Now every generator that a function names is copied, as in cloudpickle. See [one copy for each call](../one-copy-for-each-call.md).
+
+What is left of it counts as [4613](4613-workers-use-other-settings.md).

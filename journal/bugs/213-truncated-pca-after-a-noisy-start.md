@@ -1,6 +1,6 @@
 # 213: The truncated PCA is short after a noisy start
 
-State: a limit, which the manual states. Harm: wrong. Found by the work on the PCA, whose journal admitted it; the answers' tester wrote the case.
+State: open. Harm: wrong. Found by the work on the PCA, whose journal admitted it; the answers' tester wrote the case.
 
 ## How it showed
 
@@ -59,3 +59,7 @@ cannot know that the direction will lead later. The real code confirmed that, on
 
 Adding the estimated shortfall to the variances was rejected. On those fields the estimate was from 0.5 to 1.6 times the truth, so about half of the
 error would stay, with an unknown sign and no estimate of its own.
+
+## The expected failure
+
+The proof above stands, so the bug stays open. `test_weak_modes_after_a_noisy_start_have_their_variances`, beside the test of `error`, asks for variances within 5% and is expected to fail.

@@ -47,3 +47,8 @@ Private names gave needless refusals. Pillow keeps a counter in a private class 
 A dict that the code fills with `setdefault` looks the same whether a trial call has left a memo in it or the analyst a setting. Comparing it would refuse the memos, so that was not built.
 
 Sending the values, and not comparing them, was rejected on paper. A flag such as `_initialized` would arrive without the objects that it stands for. Importing each helper beside its copy was rejected [before](../one-copy-for-each-call.md).
+
+## Why no exact rule exists
+
+Take a package with `OPTIONS = {}` and `def f(): return OPTIONS.setdefault("gamma", measure())`, where `measure` gives something of its own machine. In one script the analyst has set `OPTIONS["gamma"] = 1.4`. In another a trial call has left 1.4 there as a memo. At the submit the two processes are equal, byte for byte. The first needs 1.4 on the workers, and the second the workers' own value.
+So a rule is wrong for one, or refuses both. Refusing both was tried above, and refused ordinary use of common libraries. A setting in compiled code cannot even be seen. The expected failure is `test_a_setting_in_a_dict_that_the_code_also_writes_to_is_followed_or_refused`.

@@ -481,6 +481,11 @@ def weak_modes_after_a_noisy_start():
     return value, worst_error(value, phi)
 
 
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="bug 213")
+def test_weak_modes_after_a_noisy_start_have_their_variances():
+    assert weak_modes_after_a_noisy_start()[1] < 0.05
+
+
 def test_error_shows_what_a_noisy_start_has_cost():
     value, worst = weak_modes_after_a_noisy_start()
     assert worst / 3 < value.error < worst * 3

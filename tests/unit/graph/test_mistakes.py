@@ -426,3 +426,14 @@ def test_coordinates_count_after_maths_with_a_field_of_an_alert():
     np.testing.assert_allclose(SIM.values(scaled - np.roll(X, 1, 2))[0], DATA[0] - np.roll(DATA[0], 1, 1))
     with pytest.raises(ValueError, match="coordinates"):
         scaled * np.flip(X, "z")
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="bug 8018")
+def test_a_function_that_looks_at_other_elements_only_for_some_values_is_refused_or_right():
+    def centred(block):
+        return np.where(block == 50, block - block.mean(), block)
+
+    x = np.array([[10.0, 50, 60, 70, 80, 90]] * 2)
+    sim = Simulation({"x": x}, (2,))
+    for result in sim.run(sim["x"].map(centred, elementwise=True)):
+        assert result.status == "failed" or np.array_equal(result.value, centred(x[0]))
