@@ -3,7 +3,7 @@
 import pytest
 
 import tailrace
-from tests.cluster.batch_jobs import simulate
+from tests.cluster.batch_jobs import bridge_at, put, simulate
 from tests.cluster.campaign.test_adopting import no_job_is_left  # noqa: F401
 from tests.cluster.campaign.test_coverage import count, results_of, submit
 from tests.system import eventually
@@ -31,6 +31,19 @@ def test_a_replacement_that_starts_has_the_whole_next_run(cluster, client):
     new = submit(client, lambda u: count(u) * 10, replace=True)
     assert [result.value for result in results_of(cluster, new, range(2, 4))] == [30, 40]
     assert [result.step for result in old.results("x", timeout=30)] == [0, 1]
+
+
+@pytest.mark.parametrize("is_named", [False, True])
+def test_the_first_value_names_a_parent_that_was_inferred(cluster, client, is_named):
+    job = submit(client, count)
+    (parent, _) = results_of(cluster, job, range(2))
+    with bridge_at(cluster.address, 2, follows=parent.run if is_named else None) as bridge:
+        put(bridge, range(2, 4))
+        bridge.redistribute({"u": tailrace.Block((2,), (0,), (2,), "float64")})
+        put(bridge, [4])
+    first, *later = job.results("x", start=2, timeout=30).to_pandas().reason
+    assert (f"takes run {parent.run} for its parent" in first, bool(first)) == (not is_named, not is_named)
+    assert later == ["", ""]
 
 
 @pytest.mark.xfail(strict=True, raises=AssertionError, reason="bug 8010")

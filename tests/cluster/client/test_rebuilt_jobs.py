@@ -292,6 +292,23 @@ def test_the_values_of_single_blocks_stay_those_of_the_first_leg(client, rank, i
     assert (values(job, "change"), values(job, "swing")) == (["warmup", 7, 7, 7], ["warmup", 1, 1, 1])
 
 
+@pytest.mark.parametrize("is_dict", [False, True])
+def test_values_for_each_block_say_so_while_the_ranks_have_other_blocks(client, rank, is_dict):
+    def analyses(arrays):
+        doubled = arrays["u"].map_blocks(lambda block: 2 * block, dtype=float)
+        sums = doubled.map_blocks(lambda block: block.sum(keepdims=True), chunks=(1,), dtype=float)
+        return {"sums": sums, "sum": doubled.sum(axis=1), "most": sums.max(axis=1)}
+
+    rank.cut_at(1)
+    rank.redistribute(client)
+    job = client.submit(analyses(client.arrays()) if is_dict else analyses)
+    four_legs(rank, job, partial(rank.cut_at, 3), partial(rank.cut_at, 1), rank.cut_at)
+    for name in job.analyses:
+        results = map(next, [job.results(name, timeout=60)] * 4)
+        said = ["before the ranks redistributed" in result.reason for result in results]
+        assert said == [False, name != "sum", False, name != "sum"]
+
+
 def test_a_restart_on_a_later_legs_blocks_knows_that_the_state_is_of_the_first_legs(cluster, client, rank):
     def analyses(arrays):
         sums = arrays["u"].map_blocks(lambda block: 1 + 0 * block[:1] + len(block), chunks=(1,), dtype=float)
