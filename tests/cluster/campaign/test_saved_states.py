@@ -28,6 +28,7 @@ from tests.cluster.saved_states import (
     sliced_recipe,
     statistics_recipe,
 )
+from tests.reasons import without_parent
 from tests.system import PATIENCE_S, ROOT
 
 STEPS = range(RESTART, RESTART + 3)
@@ -59,7 +60,7 @@ def test_the_sample_of_each_format_resumes_and_can_be_added_to(cluster, client, 
         for result in own:
             assert_close(result.value, unbroken[name][result.step].value)
         assert [result.since for result in own] == [None if name == "window" else 0] * len(STEPS)
-        assert [bool(result.reason) for result in own] == [number == 1, False, False]
+        assert [bool(without_parent(result.reason)) for result in own] == [number == 1, False, False]
         assert number > 1 or "format 1" in own[0].reason
     assert before < {state.folder for state in files.read_history(path).snapshots}
 
@@ -73,7 +74,7 @@ def test_statistics_without_a_kurtosis_resume_and_keep_one_from_then_on(cluster,
     simulate(cluster.address, job, range(LONG_RUN, 180), [0, 5, 17, 24], field=bursts)
     results = simulate(cluster.address, job, range(180, 200), [0, 4, 24], field=bursts)
     for name, own in results.items():
-        assert [(result.since, result.reason) for result in own] == [(0, "")] * 20
+        assert [(result.since, without_parent(result.reason)) for result in own] == [(0, "")] * 20
         np.testing.assert_equal(own[-1].value, unbroken[name][-1].value)
     error = results["part"][-1].value
     assert np.isnan(error[1]) and np.isfinite(error[0])
@@ -113,7 +114,7 @@ def test_the_sample_of_a_sketch_resumes_with_its_points(cluster, client, tmp_pat
     job = client.submit(sketch_recipe, name="sample", resume=path)
     results = simulate(cluster.address, job, STEPS, [0, 5, 17, 24])["sketch"]
     job.cancel()
-    assert [(result.since, result.reason) for result in results] == [(0, "")] * len(STEPS)
+    assert [(result.since, without_parent(result.reason)) for result in results] == [(0, "")] * len(STEPS)
     for result in results:
         assert_close(result.value, expected := unbroken[result.step].value)
         np.testing.assert_allclose(result.value.components, expected.components, atol=1e-6)
@@ -131,7 +132,7 @@ def test_the_lags_and_windows_that_version_0_5_saved_go_on(cluster, client, samp
     job.cancel()
     for name, own in results.items():
         for result, expected in zip(own, unbroken[name][RESTART:], strict=True):
-            assert (result.status, result.reason) == (expected.status, ""), name
+            assert (result.status, without_parent(result.reason)) == (expected.status, ""), name
             if result.status == "ok":
                 np.testing.assert_allclose(
                     result.value, expected.value, atol=1e-6, rtol=1e-5 if sample == "float32" else 1e-7
@@ -200,7 +201,7 @@ def test_a_renamed_analysis_adopts_a_partial_state_with_its_lags_on_other_ranks(
     results = simulate(cluster.address, job, STEPS, [0, 13, 24])["drift"]
     job.cancel()
     for result, expected in zip(results, unbroken[RESTART:], strict=True):
-        assert (result.status, result.since, result.reason) == ("ok", 0, "")
+        assert (result.status, result.since, without_parent(result.reason)) == ("ok", 0, "")
         assert_close(result.value, expected.value)
 
 
@@ -266,7 +267,7 @@ def test_saves_go_on_after_a_rollback_has_thinned_out_the_state_that_a_run_resum
             for stop in stops:
                 simulation.put_until(stop)
                 result = next(job.latest().results("count", start=stop - 1, timeout=20))
-                assert (result.value, result.since, result.reason) == (stop, 0, "")
+                assert (result.value, result.since, without_parent(result.reason)) == (stop, 0, "")
                 job.save(tmp_path, keep_bytes)
 
     run(job := client.submit(analyses, name="count"), 0, 6, 11, 16, 21)
