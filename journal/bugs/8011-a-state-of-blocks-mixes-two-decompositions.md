@@ -1,6 +1,6 @@
 # 8011: A state behind values for each block mixes two decompositions
 
-State: fixed. Harm: wrong. Found by the reader of the journal, a model.
+State: partly fixed. Harm: wrong. Found by the reader of the journal, a model.
 
 ## How it showed
 
@@ -14,11 +14,11 @@ Any reduction over the blocks was trusted to be the same on any blocks.
 
 A scan or lag belongs to its blocks if any array behind it has another shape on a single block. On other blocks it starts afresh and says so, unless it has a `version`. The lists of trusted calls are deleted.
 The old state's own finding counts too, since a restart on a single block shows nothing.
-What a function does with the chunks inside one call, such as subtracting each block's mean, has no shape that could show it. That is not seen.
+What a function does with the chunks inside one call, such as subtracting each block's mean, or reducing its own values for each block, has no shape that could show it. That is not seen, since Dask's own reductions go through values for each block too.
 
 ## Test
 
-`test_a_state_behind_values_for_each_block_needs_a_version_on_other_blocks` in `tests/unit/campaign/test_identity.py`.
+`test_a_state_behind_values_for_each_block_needs_a_version_on_other_blocks` in `tests/unit/campaign/test_identity.py`. The test after it shows what is left, as an expected failure.
 
 ## Cost
 

@@ -510,29 +510,41 @@ def test_a_state_with_a_value_for_each_block_does_not_serve_other_blocks(other_b
     assert restart(old, after(two_points, 7, old)).origin
 
 
+def compiled_on(cuts, analysis, earlier=None):
+    """The analysis of eight cells that are cut at these places, after a run of the `earlier` one."""
+    spans = pairwise([0, *cuts, 8])
+    blocks = [{"phi": tailrace.Block((8,), (start,), (stop - start,), "float64")} for start, stop in spans]
+    run = Run(Leg("run"), assemble(blocks), [""] * len(blocks), [None] * len(blocks), 0.2)
+    states = history_of(earlier.states.signature).snapshots if earlier else []
+    order = replace(campaign_messages.Compile(1, "job", run.id, None, "", 1 << 30, 1), earlier=states)
+    recipe = recipes.pack(lambda arrays: {"x": analysis(arrays["phi"])})
+    return recipes.compile_recipe(recipe, run, order).job.analyses[0]
+
+
+def peaks_of_blocks(x):
+    return x.map_blocks(lambda block: block.max(keepdims=True), chunks=(1,), dtype=float)
+
+
 @pytest.mark.parametrize("reduction", ["max", "sum", "mean"])
 @pytest.mark.parametrize(("before", "now"), [([4], [7]), ([4], [2, 4, 6]), ([4], []), ([], [4])])
 def test_a_state_behind_values_for_each_block_needs_a_version_on_other_blocks(reduction, before, now):
-    def on(cuts, version, earlier=None):
-        spans = pairwise([0, *cuts, 8])
-        blocks = [
-            {"phi": tailrace.Block((8,), (start,), (stop - start,), "float64")} for start, stop in spans
-        ]
-        run = Run(Leg("run"), assemble(blocks), [""] * len(blocks), [None] * len(blocks), 0.2)
-        states = history_of(earlier.states.signature).snapshots if earlier else []
-        order = replace(campaign_messages.Compile(1, "job", run.id, None, "", 1 << 30, 1), earlier=states)
+    def analysis(x, version=None):
+        return tailrace.time_average(getattr(peaks_of_blocks(x), reduction)(axis=1), version=version)
 
-        def analyses(arrays):
-            peaks = arrays["phi"].map_blocks(lambda block: block.max(keepdims=True), chunks=(1,), dtype=float)
-            return {"x": tailrace.time_average(getattr(peaks, reduction)(axis=1), version=version)}
+    old = compiled_on(before, analysis)
+    assert restart(old, compiled_on(before, analysis, old)).origin
+    assert "each of the simulation's blocks" in restart(old, compiled_on(now, analysis, old)).remark
+    old = compiled_on(before, versioned := partial(analysis, version=1))
+    assert restart(old, compiled_on(now, versioned, old)).origin
 
-        return recipes.compile_recipe(recipes.pack(analyses), run, order).job.analyses[0]
 
-    old = on(before, None)
-    assert restart(old, on(before, None, old)).origin
-    assert "each of the simulation's blocks" in restart(old, on(now, None, old)).remark
-    old = on(before, 1)
-    assert restart(old, on(now, 1, old)).origin
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="bug 8011")
+def test_nor_does_a_state_go_on_whose_values_for_each_block_stay_inside_one_function():
+    def analysis(x):
+        return tailrace.time_average(x.map(lambda step: peaks_of_blocks(step).sum()))
+
+    old = compiled_on([4], analysis)
+    assert restart(old, compiled_on([2, 4, 6], analysis, old)).origin is None
 
 
 def test_a_state_of_particles_serves_any_number_of_ranks():
