@@ -71,6 +71,47 @@ def test_an_option_that_stays_does_not_bring_back_a_run_that_the_stated_parent_h
     assert last_of(cluster, job, range(4, 5), follows=parent) == (210, 0, [])
 
 
+def saved_states(job, directory, step):
+    """By analysis: the folder of the latest run's state for a restart at that step."""
+    list(job.latest().results("sum", timeout=30))
+    job.save(directory)
+    states = files.read_history(directory).snapshots
+    return {own.analysis: own.folder for own in states if str(own.run) == job.run and own.is_exact_for(step)}
+
+
+def parent_of_latest(job, directory):
+    list(job.latest().results("sum", timeout=30))
+    job.save(directory)
+    return str(files.read_history(directory).segments[-1].follows)
+
+
+def test_a_forgotten_run_whose_state_is_adopted_is_the_parent_in_place_of_its_own(cluster, client, tmp_path):
+    job = client.submit(partial(sums, 1), "edge")
+    simulate(cluster.address, range(2))
+    simulate(cluster.address, range(2, 6))
+    states, parent = saved_states(job, tmp_path, 4), job.run
+    job.forget(parent)
+    job = client.submit(partial(sums, 1), "edge", replace=True, resume=tmp_path, adopt=states)
+    assert last_of(cluster, job, range(4, 6))[:2] == (15, 0)
+    assert parent_of_latest(job, tmp_path) == parent
+
+
+def test_an_orphan_follows_the_run_that_has_all_the_states_which_it_adopts(cluster, client, tmp_path):
+    def recipe(arrays):
+        return sums(1, arrays) | {"other": sums(1, {"u": arrays["u"][:1]})["other"]}
+
+    job = client.submit(recipe, "edge")
+    first = simulate(cluster.address, range(2))
+    early = saved_states(job, tmp_path, 2)["other"]
+    simulate(cluster.address, range(2, 4), first)
+    saved_states(job, tmp_path, 4)
+    simulate(cluster.address, range(2, 4), first, base=100)
+    states, parent = {"sum": saved_states(job, tmp_path, 4)["sum"], "other": early}, job.run
+    job = client.submit(recipe, "edge", replace=True, resume=tmp_path, adopt=states)
+    assert last_of(cluster, job, range(4, 5))[:2] == (210, 0)
+    assert parent_of_latest(job, tmp_path) == parent
+
+
 def test_a_state_that_is_adopted_after_its_file_has_changed_depends_on_the_new_file(
     cluster, client, tmp_path
 ):
