@@ -73,7 +73,8 @@ class _Run(Struct):
     arrays: str = ""
     unserved: bool = False
     launch: str = ""
-    simulation: str = ""
+    simulation: str | UnsetType = UNSET
+    """A run that a format without names has saved has none."""
     stated_parent: str = ""
     has_ended: bool = False
     """Up to format 6, no run is known to have ended, except as `is_dismissed` shows."""
@@ -117,7 +118,6 @@ class _Identity(Struct):
     reads: bytes = b""
     sketched: tuple[tuple[int, ...], ...] = ()
     has_lags_by_block: bool = False
-    has_picked_blocks: bool = False
 
 
 class _StoredState(Struct):
@@ -205,6 +205,7 @@ def encode_history(history: History) -> bytes:
             run,
             run=str(run.run),
             follows=str(run.follows),
+            simulation=UNSET if run.may_have_any_name else run.simulation,
             is_dismissed=UNSET,
             checkpoints=run.clock.checkpoints,
             times=run.clock.times,
@@ -240,6 +241,7 @@ def decode_history(text: bytes, path: Path, read_parts: Callable[[Path], StatePa
                 run,
                 "run",
                 "follows",
+                "simulation",
                 "has_ended",
                 "is_dismissed",
                 "checkpoints",
@@ -250,6 +252,8 @@ def decode_history(text: bytes, path: Path, read_parts: Callable[[Path], StatePa
             ),
             run=Leg.named(run.run),
             follows=Leg.named(run.follows),
+            simulation=run.simulation or "",
+            may_have_any_name=run.simulation is UNSET,
             clock=_clock(run),
             watched=tuple(map(_watched, run.watched)),
             has_ended=run.has_ended or (run.is_dismissed is True and run.end == run.first_step),

@@ -102,13 +102,14 @@ def test_an_orphan_follows_the_run_that_has_all_the_states_which_it_adopts(clust
 
     job = client.submit(recipe, "edge")
     first = simulate(cluster.address, range(2))
-    early = saved_states(job, tmp_path, 2)["other"]
+    saved_states(job, tmp_path, 2)
+    (early,) = {own.folder for own in files.read_history(tmp_path).snapshots if own.analysis == "other"}
     simulate(cluster.address, range(2, 4), first)
-    saved_states(job, tmp_path, 4)
-    simulate(cluster.address, range(2, 4), first, base=100)
     states, parent = {"sum": saved_states(job, tmp_path, 4)["sum"], "other": early}, job.run
+    simulate(cluster.address, range(2, 4), first, base=100)
+    saved_states(job, tmp_path, 4)
     job = client.submit(recipe, "edge", replace=True, resume=tmp_path, adopt=states)
-    assert last_of(cluster, job, range(4, 5))[:2] == (210, 0)
+    assert last_of(cluster, job, range(4, 5))[:2] == (10, 0)
     assert parent_of_latest(job, tmp_path) == parent
 
 

@@ -1,5 +1,6 @@
 """A recipe that replaces another in mid-run says which steps its states lack."""
 
+from tests.reasons import without_parent
 from tests.simulated.campaign import Campaign, Run
 
 
@@ -54,4 +55,4 @@ def test_a_replacement_whose_run_ends_before_its_first_step_leaves_no_step_out()
     world.run(1)
     run.end(killed=False)
     assert world.run(20, Run(world, "second", 4, 0.2).is_admitted)
-    assert not campaign.placement.fed()[-1].by_name()["total"].past.remark
+    assert not without_parent(campaign.placement.fed()[-1].by_name()["total"].past.remark)

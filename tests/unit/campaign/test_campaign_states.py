@@ -21,7 +21,7 @@ from tailrace.protocol.arrays.assembly import assemble
 from tailrace.protocol.control.job_records import recipe_document
 from tailrace.protocol.control.jobs import JobSpec
 from tailrace.protocol.restarts.changes import why_unfit
-from tailrace.protocol.state import snapshots
+from tailrace.protocol.state import lineage, snapshots
 from tailrace.protocol.state.legs import Leg
 from tailrace.protocol.state.snapshots import History, Segment, Snapshot
 from tailrace.protocol.wire import campaign_messages, documents
@@ -411,3 +411,13 @@ def test_an_earlier_checkpoint_of_format_1_has_the_same_first_step_as_the_later_
         Segment(Leg("c"), 10, 10, Leg("a")),
     ]
     assert restore_source_of(3, analysis, History(runs, [old, resumed]), None, 10).origin.since == 5
+
+
+@pytest.mark.parametrize(("release", "is_followed"), [("0.5.0", True), ("0.6.0", True), ("0.8.0", False)])
+def test_a_run_of_a_format_without_names_may_have_had_any(tmp_path, release, is_followed):
+    """That holds after the list has been saved again, which a recorder does before the restart comes."""
+    saved = files.read_history(SAMPLE.with_name(f"kept-{release}") / "states")
+    (tmp_path / files.MANIFEST).write_bytes(encode_history(History(saved.segments[:1])))
+    (run,) = (history := files.read_history(tmp_path)).segments
+    restart = Segment(Leg("next"), run.end, run.end, arrays=run.arrays, launch="next", simulation="shot-17")
+    assert (lineage.with_run(history, restart).segments[-1].parent == run.run) == is_followed

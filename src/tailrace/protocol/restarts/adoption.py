@@ -9,7 +9,16 @@ from msgspec.structs import replace
 from tailrace.protocol.control.jobs import JobSpec
 from tailrace.protocol.restarts.changes import whole_grid, why_unfit
 from tailrace.protocol.state import lineage, parents
-from tailrace.protocol.state.snapshots import History, Segment, Signature, Snapshot, surviving, usable
+from tailrace.protocol.state.legs import Leg
+from tailrace.protocol.state.snapshots import (
+    History,
+    Segment,
+    Signature,
+    Snapshot,
+    surviving,
+    surviving_in,
+    usable,
+)
 
 MOST_LISTED = 8
 
@@ -114,7 +123,28 @@ def due(
         adopted[analysis] = as_made_by(state, analysis, signature)
         if cause := why_unfit(adopted[analysis].signature, signature):
             raise ValueError(f"{analysis!r} cannot adopt {name}, since {cause}")
-    return adopted
+    return _under_one_run(adopted, history.segments[:-1])
+
+
+def _under_one_run(states: dict[str, Snapshot], segments: Sequence[Segment]) -> dict[str, Snapshot]:
+    """Lists them all under the one of their runs whose ancestry has them all, if there is one.
+
+    A state that has taken no step since before a fork may be listed under any run that has gone on from it.
+    """
+    listed_under = {state.run for state in states.values()}
+    ancestries = {run.run: surviving_in(segments, run.run) for run in segments if run.run in listed_under}
+
+    def has(run: Leg, state: Snapshot) -> bool:
+        own, other = ancestries[run], ancestries.get(state.run, {})
+        return any(
+            maker.first_step <= state.state_version < min(own.get(maker.run, 0), other.get(maker.run, 0))
+            for maker in segments
+        )
+
+    found = [run for run in ancestries if all(has(run, state) for state in states.values())]
+    return (
+        {name: replace(state, run=found[0]) for name, state in states.items()} if len(found) == 1 else states
+    )
 
 
 def not_found(history: History, analysis: str, name: str) -> str:

@@ -11,7 +11,7 @@ from msgspec.structs import replace
 
 from tailrace.protocol.state import fresh_copies, parents, run_times
 from tailrace.protocol.state.legs import NO_LEG, Leg
-from tailrace.protocol.state.snapshots import Clock, History, Moment, Segment, surviving
+from tailrace.protocol.state.snapshots import Clock, History, Moment, Segment, surviving, surviving_in
 
 RECENT_SEGMENTS = 256
 RECENT_LEGS = 8
@@ -101,12 +101,22 @@ def decided(history: History, first: Moment | None) -> History:
 
 
 def adopting(segments: Sequence[Segment], runs: Set[Leg]) -> list[Segment]:
-    """The runs, if the latest adopts states of these. If that is one run, an orphan goes on from it."""
+    """The runs, if the latest adopts states of these.
+
+    If that is one run, an orphan goes on from it. So does a restart whose inferred parent is its ancestor.
+    """
     *earlier, latest = segments
     if len(runs) != 1 or runs.isdisjoint(segment.run for segment in earlier):
         return list(segments)
     (run,) = runs
-    return [*earlier, replace(latest, follows=run) if latest.is_orphan else replace(latest, adopts_from=run)]
+    if latest.is_orphan:
+        return [*earlier, replace(latest, follows=run)]
+    is_descendant = any(latest.follows.is_same_run(ancestor) for ancestor in surviving_in(earlier, run))
+    is_inferred = latest in parents.starts(segments) and not parents.parts_named(
+        earlier, latest.stated_parent
+    )
+    follows = run if is_descendant and is_inferred else latest.follows
+    return [*earlier, replace(latest, follows=follows, adopts_from=run)]
 
 
 def merged_segments(older: History, newer: Sequence[Segment]) -> list[Segment]:

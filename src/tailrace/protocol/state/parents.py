@@ -22,7 +22,8 @@ def candidates(earlier: Sequence[Segment], new: Segment) -> list[Leg]:
         return []
     if named := parts_named(earlier, new.stated_parent):
         return [_part_before(named, step)]
-    limits = inherited_steps(earlier, lambda run: run.simulation == new.simulation and not run.is_forgotten)
+    namesakes = {run.run for run in earlier if run.simulation == new.simulation or run.may_have_any_name}
+    limits = inherited_steps(earlier, lambda run: run.run in namesakes and not run.is_forgotten)
     relevant = [
         run for run in _whole_runs(earlier) if step <= limits[run.parts[0].run] and not run.has_put_nothing
     ]
