@@ -1,6 +1,6 @@
 # 9212: Changing a pool's kept job drops steps from running members' states
 
-State: fixed. Harm: lost. Found by the tester of the operator's tools, a model.
+State: partly fixed. Harm: lost. Found by the tester of the operator's tools, a model.
 
 ## How it showed
 
@@ -20,7 +20,7 @@ A member's home saves a kept job's states, and only then cancels it.
 
 ## Cost
 
-A cancel takes effect one save later. The steps from that save to the new job's start belong to no state, and each value names them: the analyst has cancelled the job for those.
+A cancel takes effect one save later. A step that is analysed during that save still has a row and is in no state, which each later value names. The tester's case lacked one such step, where it had lacked 61. An exact cure needs a cancel that leaves its states to the recorder.
 
 ## What did not work
 
