@@ -406,7 +406,9 @@ class Rank(Machine):
             self.lookup.look_for_addresses(now)
             if self.lookup.is_due:
                 unreachable = links.holders[0] if links and links.is_primary_unreachable else ""
-                question = replace(self.join, unreachable=unreachable)
+                question = replace(
+                    self.join, unreachable=unreachable, accepted=self.outbox.totals["accepted"]
+                )
                 self.lookup.ask(question, links.holders if links else ())
         elif self.lookup.needs_addresses and self.connected:  # Its holders are back, before any answer.
             self.lookup.succeeded()

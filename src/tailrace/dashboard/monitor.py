@@ -9,7 +9,7 @@ from typing import Self
 from tailrace.client import Client
 from tailrace.client.status.survey import Survey
 from tailrace.dashboard.model.board import WORKERS_SILENT_S, Board
-from tailrace.dashboard.readers import POLL_S, TROUBLE, PanelReader, start
+from tailrace.dashboard.readers import POLL_S, TROUBLE, PanelReader, RecordedRows, start
 from tailrace.dashboard.views.sheets import Sheet, Viewpoint
 from tailrace.dashboard.views.snapshots import BoardSnapshot
 from tailrace.net import loops
@@ -25,8 +25,8 @@ log = logging.getLogger("tailrace")
 class Monitor:
     """One thread polls the status, one checks on the scheduler, and one for each analysis reads results."""
 
-    def __init__(self, client: Client) -> None:
-        self._client, self._survey = client, Survey(client.directory)
+    def __init__(self, client: Client, recorded: RecordedRows = lambda job, analysis: ()) -> None:
+        self._client, self._survey, self._recorded = client, Survey(client.directory), recorded
         self._board = Board(time.monotonic())
         self._lock = threading.Lock()
         self._closed = threading.Event()
@@ -84,4 +84,6 @@ class Monitor:
         with self._lock:
             fresh = self._board.update(status, time.monotonic())
         for panel in fresh:
-            start(PanelReader(self._client, panel, self._board, self._lock, self._closed).follow)
+            start(
+                PanelReader(self._client, panel, self._board, self._lock, self._closed, self._recorded).follow
+            )

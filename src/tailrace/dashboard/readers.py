@@ -3,7 +3,8 @@
 import logging
 import threading
 import time
-from collections.abc import Callable
+from collections.abc import Callable, Iterable
+from typing import TypeAlias
 
 from tailrace.client import Client, Job, Result
 from tailrace.client.feed import events
@@ -16,12 +17,16 @@ from tailrace.dashboard.views import plots
 from tailrace.dashboard.views.axes import Legend
 from tailrace.errors import CaptureLost, ClusterError
 from tailrace.protocol.control.jobs import Steps
+from tailrace.protocol.state import legs
 from tailrace.protocol.state.legs import Leg
 
 POLL_S = 0.25
 RETRY_S = 1.0
 CAPTURES_POLL_S = 2.0
 TROUBLE = (ClusterError, OSError, LookupError, ValueError)
+
+RecordedRows: TypeAlias = Callable[[str, str], Iterable[tuple[Result, Legend]]]
+"""Gives the recorded results of a job's analysis, with the members that are drawn over time."""
 
 log = logging.getLogger("tailrace")
 
@@ -30,8 +35,15 @@ class PanelReader:
     """Fills one panel. `lock` guards the board and its panels, and `closed` stops the reader."""
 
     def __init__(
-        self, client: Client, panel: Panel, board: Board, lock: threading.Lock, closed: threading.Event
+        self,
+        client: Client,
+        panel: Panel,
+        board: Board,
+        lock: threading.Lock,
+        closed: threading.Event,
+        recorded: RecordedRows,
     ) -> None:
+        self._recorded = recorded
         self._panel, self._board, self._lock, self._closed = panel, board, lock, closed
         self._directory = client.directory
         self._feed = JobFeed([panel.analysis], joins_jobs=True)
@@ -90,12 +102,27 @@ class PanelReader:
                 feed.finish(section)
         if is_start:
             self._backlog, self._panel.has_backlog = list(feed.sections), True
+            self._recall({span.run.whole_run for listing in feed.listings for span in listing.spans})
         self._hidden_runs = {
             (listing.id, program.run)
             for listing in feed.listings
             for program in listing.programs.values()
             if listing.id in others and not program.run.is_same_run(run)
         }
+
+    def _recall(self, own_runs: set[str]) -> None:
+        """Shows what is recorded of other runs than the cluster's own, so that a restart hides no past."""
+        panel = self._panel
+        try:
+            for result, legend in self._recorded(panel.job, panel.analysis):
+                if legs.whole_run(result.run) in own_runs or not self._is_wanted():
+                    break
+                drawing = plots.draw(result.value, legend, whole=False) if result.status == "ok" else None
+                with self._lock:
+                    panel.legend = legend
+                    self._board.recall(panel, result, drawing)
+        except TROUBLE as error:
+            self._complain(error)
 
     def _handle(self, event: events.FeedEvent | None) -> None:
         panel = self._panel

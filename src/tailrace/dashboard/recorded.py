@@ -6,6 +6,7 @@ Numbers and curves are read once, for the plots over time. A step's whole value 
 import logging
 import threading
 import time
+from collections.abc import Iterator
 from functools import cache, lru_cache
 from itertools import groupby
 from pathlib import Path
@@ -19,6 +20,7 @@ from tailrace.dashboard.model.history import Frame, Reel
 from tailrace.dashboard.model.panel import HeldCapture, Panel
 from tailrace.dashboard.replay import RecordedResults
 from tailrace.dashboard.views import plots
+from tailrace.dashboard.views.axes import Legend
 from tailrace.dashboard.views.sheets import Sheet, Viewpoint, compose
 from tailrace.dashboard.views.snapshots import (
     STRIP_STEPS,
@@ -200,6 +202,17 @@ class Recording:
             alerts=listed_stretches(panels),
             panels=[PanelView.of(panel, Condition("recorded", "neutral")) for panel in panels],
         )
+
+
+def recorded_rows(directory: Path, analysis: str) -> Iterator[tuple[Result, Legend]]:
+    """The results that no later run has superseded, with the members that are drawn over time."""
+    if not (directory / manifest.FILE_NAME).exists():
+        return
+    for data in read_datasets(directory, gaps_as_nan=False, only=analysis).values():
+        results = RecordedResults(data, schemas.read(stores.by_analysis(directory)[analysis]))
+        for first in range(0, len(results.steps), results.batch_rows):
+            batch = results.read(range(len(results.steps))[first : first + results.batch_rows], whole=False)
+            yield from (row for row in batch if row[0].status != manifest.MISSED)
 
 
 def dates_ns(directory: Path) -> dict[Path, int]:

@@ -7,7 +7,9 @@ import hashlib
 import os
 import threading
 import time
+from collections.abc import Iterable
 from contextlib import ExitStack
+from functools import partial
 from pathlib import Path
 from typing import Any, NamedTuple, Self
 
@@ -15,14 +17,16 @@ from msgspec import Struct
 from numpy.typing import NDArray
 
 from tailrace.bridge.pool_member import Parameters
-from tailrace.client import Client
+from tailrace.client import Client, Result
 from tailrace.dashboard.model.conditions import Condition
 from tailrace.dashboard.monitor import Monitor
 from tailrace.dashboard.readers import TROUBLE, start
-from tailrace.dashboard.recorded import Recording, dates_ns
+from tailrace.dashboard.recorded import Recording, dates_ns, recorded_rows
 from tailrace.dashboard.server import PageSource
+from tailrace.dashboard.views.axes import Legend
 from tailrace.dashboard.views.plots import Lines
 from tailrace.dashboard.views.sheets import Viewpoint
+from tailrace.dashboard.views.snapshots import BoardSnapshot
 from tailrace.dashboard.views.values import counted
 from tailrace.pool.api import STATUS_PATIENCE_S, Pool, PoolMember
 from tailrace.pool.folder import PoolFolder
@@ -35,6 +39,7 @@ REFRESH_SHARE = 0.25
 MOST_POINTS = 200_000
 """The page gets about so many for all members together."""
 OPEN_RECORDINGS = 4
+_BLANK = Condition("", "neutral")
 _UNREAD = Condition("still being read", "warning")
 
 
@@ -48,7 +53,7 @@ class MemberSeries(Struct, frozen=True):
 class MemberView(Struct, frozen=True):
     name: str
     state: str
-    health: str
+    health: Condition
     parameters: Parameters
     remark: str
     alerts: Condition
@@ -71,6 +76,7 @@ class _Summary(NamedTuple):
     """What a cluster or a recording has of one member."""
 
     page: str
+    health: Condition
     alerts: Condition
     series: dict[str, MemberSeries]
 
@@ -113,10 +119,10 @@ class RecordedScan:
                 MemberView(
                     member.name,
                     member.state,
-                    member.status.state if member.status else "",
+                    shown.health if shown else _BLANK,
                     member.parameters,
                     "; ".join(filter(None, [ending, member.remark])),
-                    fired[0] if fired else shown.alerts if shown else Condition("", "neutral"),
+                    fired[0] if fired else shown.alerts if shown else _BLANK,
                     shown.page if shown else None,
                     series and _thinned(series, MOST_POINTS // len(members)),
                 )
@@ -152,7 +158,12 @@ class RecordedScan:
 
     def _refresh(self) -> None:
         if self._pool:
-            members, monitors = self._pool.members(), self._watch_clusters()
+            # The monitors have the statuses, so a silent cluster keeps no other member's row waiting.
+            monitors = self._watch_clusters()
+            snapshots = {name: monitor.snapshot() for name, monitor in monitors.items()}
+            members = self._pool.members_by(
+                {name: own.status for name, own in snapshots.items() if own.up}.get
+            )
             kept = [job.keep for job in PoolFolder(self._directory).jobs().values() if job.keep]
         else:
             recorded = MemberRecordings(self._directory).members()
@@ -187,9 +198,16 @@ class RecordedScan:
             if pool.member(key).contact_file.resolve() == contact_file and (own := pool.description(key)):
                 if cluster not in self._monitors:
                     client = (stack := ExitStack()).enter_context(Client(contact_file, STATUS_PATIENCE_S))
-                    self._monitors[cluster] = stack.enter_context(Monitor(client)), stack
+                    monitor = Monitor(client, partial(self._recorded_rows, own.name))
+                    self._monitors[cluster] = stack.enter_context(monitor), stack
                 monitors[own.name] = self._monitors[cluster][0]
         return monitors
+
+    def _recorded_rows(self, member: str, job: str, analysis: str) -> Iterable[tuple[Result, Legend]]:
+        own = PoolFolder(self._directory).jobs().get(job)
+        return (
+            recorded_rows(MemberRecordings(own.keep).recording(member), analysis) if own and own.keep else ()
+        )
 
     def _read(self, page: str, path: Path) -> _Summary:
         """One member's damaged recording hides no other's."""
@@ -197,14 +215,14 @@ class RecordedScan:
             dates = dates_ns(path)
             if path not in self._recorded or self._recorded[path][0] != dates:
                 if self._reading_s > 2 * REFRESH_S:
-                    return _Summary(page, _UNREAD, {})
+                    return _Summary(page, _BLANK, _UNREAD, {})
                 started = time.monotonic()
                 (recording := Recording(path)).read_rest()
                 self._reading_s += time.monotonic() - started
                 self._recorded[path] = dates, _summary(page, recording)
             return self._recorded[path][1]
         except TROUBLE as error:
-            return _Summary(page, Condition("unreadable", "warning", str(error)), {})
+            return _Summary(page, _BLANK, Condition("unreadable", "warning", str(error)), {})
 
 
 def is_scan(directory: Path) -> bool:
@@ -223,16 +241,26 @@ def _summary(page: str, source: PageSource) -> _Summary:
                 name = " / ".join(filter(None, [panel.job, panel.analysis, plot.title]))
                 latest = panel.numbers.get(plot.title)
                 series[name] = MemberSeries(plot.x.values, plot.x.times, plot.lines[0].values, latest)
-    if not snapshot.recorded:
-        return _Summary(page, snapshot.banner, series)
+    if snapshot.recorded:
+        return _Summary(page, _BLANK, _with_firings(_BLANK, snapshot), series)
+    conditions = snapshot.cluster, snapshot.run
+    health = next(
+        (own for tone in ("bad", "warning") for own in conditions if own.tone == tone), conditions[0]
+    )
+    return _Summary(page, health, _with_firings(snapshot.banner, snapshot), series)
+
+
+def _with_firings(banner: Condition, snapshot: BoardSnapshot) -> Condition:
+    """A row has no table of firings beside it, so it stays red after an alert has gone quiet."""
     fired = [
         f"{panel.analysis} on {counted(steps, 'step')}"
         for panel in snapshot.panels
         if (steps := (panel.fired_steps or 0) - panel.superseded_firings) > 0
     ]
-    return _Summary(
-        page, Condition("Fired", "bad", ", ".join(fired)) if fired else Condition("", "neutral"), series
-    )
+    if banner.tone == "bad" or not fired:
+        return banner
+    trouble = [f"{banner.state}: {banner.detail}"] * (banner.tone == "warning")
+    return Condition("Fired", "bad", " · ".join([", ".join(fired), *trouble]))
 
 
 def _thinned(series: MemberSeries, most_points: int) -> MemberSeries:

@@ -4,6 +4,7 @@ import logging
 import os
 import secrets
 import time
+from collections.abc import Callable
 from concurrent.futures import ThreadPoolExecutor
 from contextlib import suppress
 from operator import index
@@ -124,6 +125,10 @@ class Pool(Closable):
 
     def members(self) -> list[PoolMember]:
         """All that the pool has heard of, by name. It asks each one's cluster, if there is one."""
+        return self.members_by(lambda name: self._status(MemberFiles.named(self._folder.path, name)))
+
+    def members_by(self, status_of: Callable[[str], Status | None]) -> list[PoolMember]:
+        """As `members`, for a caller that follows their clusters by itself."""
         self._folder.require()
         plan, requests, has_machines = self._folder.plan(), self._folder.requests(), bool(self.machines())
         places = {key: place for place, key in enumerate(plan.queue, 1)}
@@ -131,7 +136,7 @@ class Pool(Closable):
         def member(key: str) -> PoolMember | None:
             if (described := self._folder.description(key)) is None:
                 return None
-            seat, status = plan.seats.get(key), self._status(self._folder.member(key))
+            seat, status = plan.seats.get(key), status_of(described.name)
             report = self._folder.report(key)
             run = (status and status.run) or report.run
             remarks = [f"job {job!r}: {error}" for job, error in report.errors.items()]

@@ -14,7 +14,7 @@ from tailrace.protocol.arrays import coordinates
 from tailrace.protocol.arrays.declaration import Layout, name_ranks
 from tailrace.protocol.arrays.labels import Coordinates, Labels
 from tailrace.protocol.state.legs import Leg
-from tailrace.protocol.wire.documents import EarlierLegs, Run
+from tailrace.protocol.wire.documents import Run
 from tailrace.protocol.wire.messages import Join, Wait
 from tailrace.scheduler.jobs.registry import JobRegistry
 
@@ -51,7 +51,7 @@ def next_leg(
         verdict = replace(verdict, layouts=layouts, faults=faults)
     if not (is_cluster_ready and registry.may_end_leg(step)):
         return Wait("the cluster to take up the new blocks")
-    earlier = run.earlier_legs or EarlierLegs(run.first_step, 0, 0)
+    earlier = run.counts_before
     return replace(
         verdict,
         id=Leg(run.id.whole_run, verdict.redistributions),

@@ -31,7 +31,7 @@ from tailrace.protocol.control.status import (
 from tailrace.protocol.state.legs import NO_LEG
 from tailrace.protocol.state_machine import TICK_S
 from tailrace.protocol.wire import messages as m
-from tailrace.protocol.wire.documents import EarlierLegs, Run
+from tailrace.protocol.wire.documents import Run
 
 MOST_GROUPS = 64
 """A client asks no more workers than this. In a larger cluster, each of them answers for a group."""
@@ -230,7 +230,7 @@ def _run(run: Run, run_state: RunState, stall_s: float, period_s: float) -> RunS
         else ArrayStatus(layout.name, layout.shape, layout.dtype)
         for layout in run.layouts.values()
     ]
-    schedule, earlier = run_state.schedule, run.earlier_legs or EarlierLegs(run.first_step, 0, 0)
+    schedule, earlier = run_state.schedule, run.counts_before
     state: Literal["running", "ended", "aborted"] = "ended" if run_state.has_ended else "running"
     if schedule.aborted:
         state = "aborted"
@@ -241,7 +241,7 @@ def _run(run: Run, run_state: RunState, stall_s: float, period_s: float) -> RunS
         arrays,
         max(schedule.reached, run.first_step),
         earlier.accepted + run_state.accepted,
-        earlier.skipped + run_state.skipped,
+        max(0, earlier.skipped + run_state.skipped),
         stall_s,
         str(schedule.aborted),
         earlier.first_step,

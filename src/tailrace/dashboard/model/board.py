@@ -124,6 +124,13 @@ class Board:
                     other.version = self._tick()
         self._make_room(panel)
 
+    def recall(self, panel: Panel, result: Result, drawing: plots.Drawing | None) -> None:
+        """Takes a recorded result of a run that the cluster has not seen, but may have gone on from."""
+        panel.record(result, drawing)
+        panel.past.stops = {**panel.past.stops, legs.whole_run(result.run): result.step + 1}
+        panel.version = self._tick()
+        self._make_room(panel)
+
     def miss(self, panel: Panel, run: str, steps: range) -> None:
         self._show_history(panel, legs.whole_run(run))
         panel.miss(run, steps)

@@ -7,7 +7,6 @@ import { keepAsking } from "./polling.js";
 import { Scale } from "./scales.js";
 
 const POLL_MS = 1000;
-const HEALTH_TONES = { healthy: "good", overloaded: "warning", degraded: "warning", recovering: "warning" };
 
 const charts = { overlay: new Chart(byId("overlay"), {}), against: new Chart(byId("against"), {}) };
 let latest = null;
@@ -81,7 +80,7 @@ function row(member) {
   const cells = [
     { text: name, className: "state" },
     state,
-    { text: health, className: HEALTH_TONES[health] },
+    { text: health.state, className: health.tone },
     { text: `${alerts.state} ${alerts.detail}`.trim(), className: alerts.tone },
     Number.isFinite(series?.latest) ? number(series.latest) : "",
     Object.entries(parameters)

@@ -78,6 +78,13 @@ class Run(Struct, frozen=True):
     """By array: why it is not served. It may lack a layout too. None if any such fault stops the ranks."""
     steering: tuple[str, ...] | None = None
     """As in `Join`."""
+    accepted_before: int = 0
+    """For a sequel: how many of its steps the runs before it have accepted. It passes those over."""
+
+    @property
+    def counts_before(self) -> EarlierLegs:
+        """What is to be added to the counts of its run state, which takes a step passed over for skipped."""
+        return self.earlier_legs or EarlierLegs(self.first_step, self.accepted_before, -self.accepted_before)
 
     @property
     def size(self) -> int:

@@ -173,4 +173,5 @@ def make_run(ordered: list[Join]) -> Run | Wait:
         follows=ordered[0].follows,
         faults=None if faults is None else faults | faults_of(layouts),
         steering=ordered[0].steering,
+        accepted_before=ordered[0].accepted,
     )

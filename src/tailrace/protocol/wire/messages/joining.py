@@ -67,6 +67,8 @@ class Join(Message):
     """Static arrays that the rank has kept from its last run. They count if no rank declares them anew."""
     steering: tuple[str, ...] | None = None
     """The only steering names that the simulation listens to. None stands for any."""
+    accepted: Annotated[int, Meta(ge=0)] = 0
+    """How many of its steps have been accepted so far, by whichever cluster."""
 
 
 class Directions(Message):
