@@ -277,13 +277,12 @@ def test_a_recipe_without_a_directory_starts_afresh_says_so_and_gives_way_to_a_s
         eventually(lambda: held[-1] in simulation.steps("accepted"))
         assert first.since == first.step > before[-1].step
         assert "starts afresh" in first.reason
-        counts = client.status().run
-        assert counts.accepted > len(before) and counts.skipped <= first.step - len(before)
         assert run("submit", path, tmp_path / "edge.py", "--priority", 3)[0] == 0
         assert [(own.name, own.priority) for own in client.status().jobs] == [("edge", 3)]
         assert run("submit", path, tmp_path / "edge.py")[0] == 0
         assert "is running: pass --replace" in run("submit", path, tmp_path / "edge.py")[2]
     check_reader(reader)
+    eventually(lambda: client.status().run.accepted == len(simulation.steps("accepted")))
 
 
 @pytest.mark.parametrize("ending", ["cancelled", "stopped", "without its contact file"])

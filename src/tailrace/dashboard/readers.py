@@ -102,7 +102,7 @@ class PanelReader:
                 feed.finish(section)
         if is_start:
             self._backlog, self._panel.has_backlog = list(feed.sections), True
-            self._recall({span.run.whole_run for listing in feed.listings for span in listing.spans})
+            self._recall({run for listing in feed.listings for run in listing.whole_runs})
         self._hidden_runs = {
             (listing.id, program.run)
             for listing in feed.listings

@@ -110,6 +110,11 @@ class Listing:
         """Whether any run has been open since it was submitted."""
         return bool(self.spans)
 
+    @property
+    def whole_runs(self) -> set[str]:
+        """The runs that have been open since it was submitted, as far as this cluster remembers them."""
+        return {span.run.whole_run for span in self.spans}
+
     def has_same_runs_as(self, earlier: "Listing") -> bool:
         return self.spans[-1:] == earlier.spans[-1:]
 
