@@ -20,7 +20,7 @@ from tests.system import PATIENCE_S, eventually
 MARKED = 1, 3
 
 
-def outlive_two_clusters(folder, *options):
+def outlive_two_clusters(folder):
     """Records in `folder/kept`. The third cluster ends like the others, while the run is still open."""
     (recipe := folder / "edge.py").write_text(RECIPE)
     contact, steps = folder / "contact.json", count()
@@ -43,9 +43,7 @@ def outlive_two_clusters(folder, *options):
             scheduler = stack.enter_context(Command("scheduler", "--contact-file", contact))
             scheduler.line("listening")
             worker = stack.enter_context(Command("worker", contact))
-            recorder = stack.enter_context(
-                Command("submit", contact, recipe, "--keep", folder / "kept", *options)
-            )
+            recorder = stack.enter_context(Command("submit", contact, recipe, "--keep", folder / "kept"))
             recorder.line("Recording job")
             for _ in range(5):
                 assert bridge.wait_for_analysis(PATIENCE_S)

@@ -118,7 +118,9 @@ class HelperProcess(Machine):
     def receive(self, link, message, payload):
         is_order = isinstance(message, campaign_messages.Compile)
         compile_s = self.world.compile_s.get(message.campaign, 0) if is_order else 0
-        if is_order and self.node.host.name in self.world.hung_hosts:
+        if isinstance(message, campaign_messages.Compile | campaign_messages.Dump) and (
+            self.node.host.name in self.world.hung_hosts
+        ):
             return
         self.world.after(compile_s + self.world.rng.expovariate(20), self._answer, message, payload)
 

@@ -6,6 +6,7 @@ import time
 from collections import Counter
 from collections.abc import Callable
 from contextlib import ExitStack, suppress
+from dataclasses import dataclass, field
 from pathlib import Path
 from typing import ParamSpec, TypeVar
 
@@ -21,6 +22,7 @@ from tailrace.formats.state_files import StateParts
 from tailrace.net.waiting import logger
 from tailrace.protocol import paths
 from tailrace.protocol.control.jobs import JobSpec
+from tailrace.protocol.control.placement import Member
 from tailrace.protocol.state import lineage
 from tailrace.protocol.state.legs import NO_LEG
 from tailrace.protocol.state.snapshots import History, Snapshot
@@ -45,6 +47,27 @@ class _DisturbedError(ClusterError):
 
 class DiskError(ClusterError):
     """A worker found the disk full or failing."""
+
+
+@dataclass
+class Experience:
+    """What a caller's saves have found out, for its later ones."""
+
+    trusted: set[str] = field(default_factory=set)
+    """The folders that they have written or read, so that none is read twice."""
+    avoided: list[str] = field(default_factory=list)
+    """As `Write.avoided`."""
+
+
+@dataclass
+class _Tries:
+    """What the tries of one save have met with."""
+
+    experience: Experience
+    misses: Counter[tuple[int, int]] = field(default_factory=Counter)
+    """How often each state was not with its holders."""
+    hung: set[str] = field(default_factory=set)
+    """The workers whose writes have hung. Each ends only one try, since it may just be slow."""
 
 
 def take_directory(path: Path) -> WriterLock:
@@ -82,19 +105,17 @@ async def save(
     path: Path,
     keep_bytes: int | None,
     keeps: bool = False,
-    trusted: set[str] | None = None,
+    experience: Experience | None = None,
 ) -> History:
     """Returns what the directory then lists.
 
     With `keeps`, the directory is a recorder's, and stays the one in which later runs look for states.
-    `trusted` gathers the folders that the caller's saves have written or read, so that none is read twice.
     """
-    trusted = set() if trusted is None else trusted
     with await asyncio.to_thread(take_directory, path) as lock:
-        deadline, misses = None, Counter[tuple[int, int]]()
+        deadline, tries = None, _Tries(experience or Experience())
         while True:
             try:
-                saved, settled = await _try_to_save(directory, campaign, keep_bytes, lock, misses, trusted)
+                saved, settled = await _try_to_save(directory, campaign, keep_bytes, lock, tries)
                 run = saved.segments[-1].run if saved.segments else NO_LEG
                 done = Pin(campaign, paths.text_of(path), keeps, run, settled)
                 await directory.ask(done, Pinned, patience_s=directory.timeout_s)
@@ -116,13 +137,9 @@ async def _try_to_save(
     campaign: int,
     keep_bytes: int | None,
     lock: WriterLock,
-    misses: Counter[tuple[int, int]],
-    trusted: set[str],
+    tries: _Tries,
 ) -> tuple[History, list[tuple[int, int]]]:
-    """Makes one attempt at a save. Returns what the directory then lists, and the `states` of a `Pin`.
-
-    `misses` counts how often each state was not with its holders.
-    """
+    """Makes one attempt at a save. Returns what the directory then lists, and the `states` of a `Pin`."""
     path = lock.directory
     before = await _on_disk(files.read_history, path)
     await directory.describe()
@@ -143,7 +160,7 @@ async def _try_to_save(
     def can_be_had(state: Snapshot) -> bool:
         """A state that an analysis has adopted may lie in a third directory."""
         if state.held:
-            return misses[state.id] < MISSES_OF_A_LOST_STATE
+            return tries.misses[state.id] < MISSES_OF_A_LOST_STATE
         return state.id in in_files or (bool(state.folder) and paths.path_of(state.folder).parent != path)
 
     present = [*filter(can_be_had, states)]
@@ -154,9 +171,7 @@ async def _try_to_save(
     own = History(segments, before.snapshots)
     if len(segments) > len(before.segments):  # A new run is noted even if its states take long, or fail.
         await _on_disk(files.write_history, lock, own)
-    everything = await _with_folders(
-        directory, lock, own, [*elsewhere.snapshots, *present], misses, trusted, unread
-    )
+    everything = await _with_folders(directory, lock, own, [*elsewhere.snapshots, *present], tries, unread)
     pipelines = (
         own for job in directory.placement.running() if job.version == campaign for own in job.pipelines
     )
@@ -175,7 +190,7 @@ async def _try_to_save(
     in_use = {state.run for state in kept} | {segment.run for segment in held.history.segments}
     segments = lineage.without_old_legs(segments, in_use)
     await _on_disk(files.write_history, lock, History(segments, kept))
-    trusted.difference_update(dropped)
+    tries.experience.trusted.difference_update(dropped)
     if unread:  # The job keeps its earlier directory, which may yet be read.
         raise _DisturbedError(f"only the states that could be read are saved: {unread[0]}")
     return History(segments, kept), [state.id for state in everything.snapshots]
@@ -225,11 +240,11 @@ async def _with_folders(
     lock: WriterLock,
     own: History,
     others: list[Snapshot],
-    misses: Counter[tuple[int, int]],
-    trusted: set[str],
+    tries: _Tries,
     unread: list[OSError],
 ) -> History:
     """Adds states to the directory's own history, and gives each a folder there."""
+    trusted = tries.experience.trusted
     order = {segment.run: place for place, segment in enumerate(own.segments)}
     # A state may serve one checkpoint in two runs, and a rollback to the earlier does not look at the later.
     merged = {(s.id, s.run, s.step, s.is_checkpoint): s for s in (*own.snapshots, *others)}
@@ -247,7 +262,7 @@ async def _with_folders(
             sizes.pop(key, None)
         await _on_disk(files.note_unsettled, lock, [folders[key] for key in new])
         if in_memory := [replace(state, folder=folders[key]) for key, state in new.items() if state.held]:
-            await _write(directory, in_memory, misses)
+            await _write(directory, in_memory, tries)
         for key, state in new.items():
             if state.held or await _on_disk(_copy, state, folders[key], unread):
                 trusted.add(folders[key])
@@ -267,19 +282,21 @@ async def _with_folders(
     return History(own.segments, placed)
 
 
-async def _write(directory: Directory, states: list[Snapshot], misses: Counter[tuple[int, int]]) -> None:
+async def _write(directory: Directory, states: list[Snapshot], tries: _Tries) -> None:
     for state in states:
         paths.path_of(state.folder).mkdir(storage.FOLDER_MODE)
     wanted = [resumed_states.as_workers_know_it(state, directory.placement) for state in states]
-    order = Write(secrets.token_hex(8), wanted)
+    misses, order = tries.misses, Write(secrets.token_hex(8), wanted, [*tries.experience.avoided])
     workers, epoch = directory.placement.members, directory.placement.epoch
     answers = await asyncio.gather(
-        *(_ask(directory, w.address, order) for w in workers), return_exceptions=True
+        *(_ask(directory, worker, order, tries) for worker in workers), return_exceptions=True
     )
     written = []
     for worker, answer in zip(workers, answers, strict=True):
         if isinstance(answer, BaseException):
             raise _DisturbedError(f"worker {worker.name} does not answer: {answer}")
+        if not answer.is_done:
+            raise _DisturbedError(f"the write of worker {worker.name} hangs")
         if answer.error:
             raise (DiskError if answer.is_disk_fault else ClusterError)(
                 f"worker {worker.name} cannot write: {answer.error}. The directory must have room, and be on "
@@ -302,7 +319,18 @@ async def _write(directory: Directory, states: list[Snapshot], misses: Counter[t
         await _on_disk(files.write_parts, paths.path_of(state.folder), StateParts(state_map, found))
 
 
-async def _ask(directory: Directory, address: str, order: Write) -> Written:
-    while not (answer := (await directory.caller.ask(address, order, Written))[0]).is_done:
-        pass
+async def _ask(directory: Directory, worker: Member, order: Write, tries: _Tries) -> Written:
+    """Returns once the worker is done, or when its write is first found to hang."""
+    while not (answer := (await directory.caller.ask(worker.address, order, Written))[0]).is_done:
+        if answer.is_hung and worker.id not in tries.hung:
+            logger.warning(
+                "The write of worker %s on machine %s hangs, so the states' other holders write for it. "
+                "Check that machine's file system.",
+                worker.name,
+                worker.machine,
+            )
+            tries.hung.add(worker.id)
+            others = (other for other in tries.experience.avoided if other != worker.id)
+            tries.experience.avoided = [*others, worker.id]
+            break
     return answer

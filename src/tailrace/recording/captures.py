@@ -5,8 +5,9 @@ import logging
 import os
 import shutil
 import threading
-from collections.abc import Callable, Iterator, Mapping
+from collections.abc import Callable, Container, Iterator, Mapping
 from concurrent.futures import Future
+from contextlib import suppress
 from functools import partial
 from pathlib import Path
 from typing import NamedTuple
@@ -20,6 +21,7 @@ from tailrace.errors import CaptureLost, ClusterError
 logger = logging.getLogger("tailrace")
 
 FOLDER = "captures"
+UNFINISHED = "unfinished"
 
 
 class _QuotaError(Exception):
@@ -69,6 +71,25 @@ class CaptureSaver:
     def _cut(self, job_id: int, analysis: str) -> Future[None]:
         return self._cuts.setdefault((job_id, analysis), Future())
 
+    def save_unfinished(self, job: Job, growing: Mapping[str, Container[int]]) -> None:
+        """Saves the steps that these captures have so far. `growing` has their events' steps, by analysis.
+
+        Such a copy has a name of its own, and goes once a later one or the whole capture is on disk.
+        """
+        now = Future[None]()
+        now.set_result(None)
+        for analysis, held in job.captures().items():
+            for capture in (capture for capture in held if capture.step in growing.get(analysis, ())):
+                await_steps(capture, now)
+                whole = self._path(capture, analysis, job)
+                path = whole.with_suffix(f".{UNFINISHED}-{len(capture.steps)}.zarr")
+                if self._used_bytes + capture.nbytes <= self._quota_bytes and not storage.exists(whole):
+                    _write(capture, path)
+                    _remove_unfinished(whole, but=None if storage.exists(whole) else path)
+
+    def _path(self, capture: Capture, analysis: str, job: Job) -> Path:
+        return self._folder / storage.file_name(analysis) / f"step-{capture.step}-{job.run}.zarr"
+
     def mend(self, jobs: Mapping[int, Job]) -> None:
         """Saves each capture again that has gone from the directory, or else names it."""
         for path, saved in self._saved.copy().items():
@@ -92,7 +113,7 @@ class CaptureSaver:
 
     def _save(self, capture: Capture, analysis: str, job: Job) -> None:
         """Raises ClusterError if the capture may yet be had, because the cluster or the job is only away."""
-        path = self._folder / storage.file_name(analysis) / f"step-{capture.step}-{job.run}.zarr"
+        path = self._path(capture, analysis, job)
         what, reserved_bytes = f"The capture of {analysis!r} at step {capture.step}", 0
         # The workers have the only copy, so no error of the disk is a reason to give it up.
         insist = partial(
@@ -104,6 +125,7 @@ class CaptureSaver:
                 reserved_bytes = 0 if path in self._saved else self._reserve(capture.nbytes)
                 insist(lambda: _write(capture, path))
                 logger.info("%s is saved in %s.", what, path)
+            _remove_unfinished(path)
             self._saved[path] = _Saved(job.id, analysis, capture.step)
         except (ClusterError, _QuotaError) as error:
             with self._lock:
@@ -136,6 +158,14 @@ def _write(capture: Capture, path: Path) -> None:
         shutil.rmtree(leftover, ignore_errors=True)  # What failed tries have left would keep the disk full.
     if not _is_on_disk(path):
         capture.save(path)
+
+
+def _remove_unfinished(whole: Path, but: Path | None = None) -> None:
+    """One that cannot be removed only takes room."""
+    with suppress(OSError):
+        for path in list(whole.parent.glob(f"{glob.escape(whole.stem)}.{UNFINISHED}-*.zarr")):
+            if path != but:
+                shutil.rmtree(path.rename(path.with_suffix(".removed.partial")))
 
 
 def _captures(job: Job, analysis: str, held: list[Capture]) -> Iterator[Capture]:

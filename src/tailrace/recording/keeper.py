@@ -156,13 +156,15 @@ class Keeper:
         self._captures = CaptureSaver(recorder.directory, captures_bytes, self._confirmer.wake)
         self._capturing: dict[int, _Background] = {}
         """By job. It has every job that is followed."""
+        self._drafting: _Background | None = None
+        self._drafted: object = {}
+        """The `Termination.growing` whose captures it has saved, or is saving."""
         self._followers: list[_Follower] = []
         self._turn = Lock()
         """The loop holds it while it judges the followers, so that a save sends none back meanwhile."""
         self._noting: _Background | None = None
         self._saver = _Saver()
-        self._trusted: set[str] = set()
-        """As in `saving.save`."""
+        self._experience = saving.Experience()
         self._announcer = Announcer()
         self._refused_at: dict[RunRefusal, float] = {}
         self._said: set[str] = set()
@@ -206,6 +208,7 @@ class Keeper:
                 if is_ending or self._termination.is_urgent:
                     self._saver.hurry()
                 self._saver.advance(occasion, partial(self._save, occasion))
+                self._save_growing_captures()
                 self._announce()
             if is_ending and self._is_noted() and self._saver.has_finished(occasion):
                 return error
@@ -240,6 +243,7 @@ class Keeper:
             if job.id in self._capturing and self._capturing[job.id].is_alive()
             for pipeline in job.pipelines
         )
+        has_captures &= not (self._drafting and self._drafting.is_alive())
         return has_captures and (not goals.states or self._saver.has_finished(occasion))
 
     def _after_stop(self) -> ClusterError | None:
@@ -260,7 +264,8 @@ class Keeper:
         return error
 
     def _tasks(self) -> list[_Background | None]:
-        return [self._noting, *self._capturing.values(), *(follower.task for follower in self._followers)]
+        followers = (follower.task for follower in self._followers)
+        return [self._noting, self._drafting, *self._capturing.values(), *followers]
 
     def _positions(self) -> dict[int, tuple[int, int]]:
         """As in `Recorded`. Analyses that share a pipeline have come as far as the slowest of them."""
@@ -490,12 +495,33 @@ class Keeper:
         campaign, room_bytes, saved = self._campaign, self._states_bytes, None
         if campaign.is_active:  # Otherwise the job has let go of its states.
             save = saving.save(
-                self._directory, campaign.id, campaign.name, self._states, room_bytes, True, self._trusted
+                self._directory, campaign.id, campaign.name, self._states, room_bytes, True, self._experience
             )
             saved = loops.call(save)
         self._mend()
         if saved is not None:
             self._announcer.note_save(saved, occasion.run, occasion.checkpoint)
+
+    def _save_growing_captures(self) -> None:
+        """The kill may come before they are whole, and before this recorder has a signal."""
+        growing, followers = self._termination.growing, self._followers
+        if growing == self._drafted or (self._drafting and self._drafting.is_alive()):
+            return
+        by_job = defaultdict[Job, dict[str, list[int]]](dict)
+        for own in (own for own in followers if own.pipeline.id in growing and not own.gap):
+            by_job[own.job][own.pipeline.name] = [event.step for event in growing[own.pipeline.id]]
+
+        def save() -> None:
+            try:
+                for job, steps in by_job.items():
+                    self._captures.save_unfinished(job, steps)
+            except (ClusterError, OSError) as error:
+                self._say(f"An unfinished capture is not yet saved: {error}")
+                self._stopped.wait(storage.RETRY_S)
+                self._drafted = {}
+
+        self._drafted = growing
+        self._drafting = _Background(save)
 
     def _mend(self) -> None:
         """Checks that the directory still has all that was written to it, and fetches the rest again."""

@@ -13,6 +13,7 @@ from contextlib import contextmanager
 
 from tailrace.client.feed.progress import RunProgress
 from tailrace.protocol.control.placement import Pipeline
+from tailrace.protocol.state.captures import Event
 
 
 class Termination:
@@ -31,6 +32,8 @@ class Termination:
         """The pipelines and versions of the states that are to be saved."""
         self.drained: set[int] = set()
         """The pipelines that will get no further step before the kill. It is empty until the signal."""
+        self.growing: dict[int, list[Event]] = {}
+        """By pipeline: the captures that wait for steps while all workers retire, unless it is drained."""
         self._is_requested = self._was_requested_before_look = False
 
     @contextmanager
@@ -59,6 +62,12 @@ class Termination:
         self.drained = {own.id for own, headway in headways if is_closing and not headway.has_open_steps}
         was_settled, self.is_settled = self.is_settled, is_closing and len(self.drained) == len(headways)
         self.is_urgent = is_requested or progress.is_retiring
+        self.growing = {
+            own.id: events
+            for own, (_, end, watermark, *_) in (headways if progress.is_retiring else ())
+            if own.id not in self.drained and watermark.capture_index and watermark.step < end
+            if (events := [event for event in watermark.capture_index.events if event.owed])
+        }
         if not self.is_urgent:
             return
         self.states = frozenset((own.id, way.watermark.state_version) for own, way in headways if own.past)

@@ -100,14 +100,14 @@ def marked_steps(kept):
     return marks | {state.step for state in history.snapshots if state.is_checkpoint}
 
 
-@pytest.mark.parametrize("writer", ["0.8.0"])
+@pytest.mark.parametrize("writer", ["0.8.0", pytest.param("this release", marks=pytest.mark.slow)])
 def test_replaced_clusters_leave_no_checkpoints_in_place_of_the_true_ones(batch_job, tmp_path, writer):
     """The sample has two marks that its simulation never made."""
     kept = tmp_path / "kept"
     if writer == "0.8.0":
         shutil.unpack_archive(ROOT / "tests/unit/samples/outlived-0.8.0.tar.xz", tmp_path, filter="data")
     else:
-        outlive_two_clusters(tmp_path, "--keep-states=1")
+        outlive_two_clusters(tmp_path)
     history = files.read_history(kept / "states")
     assert len(history.segments) == 3 and marked_steps(kept) == {2, 4}
     lines = {state.line for state in history.snapshots}

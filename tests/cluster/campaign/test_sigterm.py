@@ -127,6 +127,29 @@ def test_a_capture_that_can_get_no_further_step_is_saved_with_those_it_has(clust
     assert tailrace.open_capture(path).step.values.tolist() == accepted[2:]
 
 
+@pytest.mark.parametrize("recorder", [WITH_LONG_CAPTURE], indirect=True, ids=["long capture"])
+def test_a_growing_capture_is_on_disk_while_steps_are_open_and_the_recorder_has_no_signal(
+    cluster, recorder, tmp_path
+):
+    def saved_captures():
+        return [path.name.partition(".")[2] for path in (tmp_path / "kept/captures/event").glob("*.zarr")]
+
+    with bridge_at(cluster.address, 0) as bridge:
+        for step in range(5):
+            assert bridge.wait_for_analysis(PATIENCE_S)
+            put(bridge, step)
+        assert bridge.wait_for_analysis(PATIENCE_S)
+        for worker in cluster.workers:
+            os.kill(worker.pids[0], signal.SIGTERM)
+        eventually(lambda: saved_captures() == ["unfinished-3.zarr"])
+        assert put(bridge, 5).wait(PATIENCE_S) == "accepted"
+        eventually(lambda: saved_captures() == ["unfinished-4.zarr"])
+        (path,) = (tmp_path / "kept/captures/event").glob("*.zarr")
+        assert tailrace.open_capture(path).value[:, 0].values.tolist() == [2, 3, 4, 5]
+    assert recorder.wait() == 0
+    assert saved_captures() == ["zarr"]
+
+
 def test_a_recorder_ends_although_checkpoints_come_faster_than_it_saves_them(cluster, recorder):
     with bridge_at(cluster.address, 0) as bridge:
         deadline, steps = time.monotonic() + PATIENCE_S, 0

@@ -5,12 +5,13 @@ from statistics import mean
 
 import pytest
 
+from tailrace.campaign import files
 from tailrace.client import saving
 from tailrace.client.feed import listings
 from tailrace.protocol.control import memory
 from tailrace.protocol.control.jobs import FOREVER
 from tailrace.protocol.wire.campaign_messages import Follow, Pin, Recorded
-from tailrace.scheduler.jobs import registry
+from tailrace.scheduler.jobs import pins, registry
 from tests.simulated.campaign import LENGTH, Campaign, Edition, HeadReader, Run, expected
 from tests.simulated.users import Operator
 
@@ -218,7 +219,37 @@ def test_rare_saves_get_whole_checkpoints_though_one_analysis_is_far_behind(tmp_
     assert len(campaign.saved) >= 2
     tell(campaign, Operator(world, Follow(job.version, [])))
     world.run(8, stay_far_behind)
-    assert not admission.run_state.cursors[slow].held
+    cursor = admission.run_state.cursors[slow]
+    assert not (cursor.held or cursor.wanted) and len(cursor.watermark.checkpoints) == 2
+
+
+@pytest.mark.parametrize(("room_bytes", "whole"), [(pins.WANTED_BYTES, 6), (1, 1)])
+def test_an_analysis_that_catches_up_at_once_keeps_the_checkpoints_that_the_others_have_saved(
+    tmp_path, monkeypatch, room_bytes, whole
+):
+    monkeypatch.setattr(pins, "WANTED_BYTES", room_bytes)
+    campaign = Campaign(0)
+    campaign.path, world, campaign.world.task_s = tmp_path, campaign.world, 0.001
+    campaign.propose(Edition())
+    run = Run(world, "first", 0, 0.2, edges=[0, LENGTH], slots=64)
+    assert world.run(20, run.is_admitted)
+    (job,), admission = campaign.placement.jobs, campaign.cluster.scheduler.machine.registry.admission
+    tell(campaign, Operator(world, Follow(job.version, [job.version])))
+    slow, marks = job.by_name()["total"].id, range(4, 25, 4)
+    world.hung.add(slow)
+    run.put()
+    for mark in marks:
+        assert world.run(10, lambda mark=mark: run.position > mark + 1)
+        campaign.save()
+    assert not campaign.saved
+    world.hung.clear()
+    assert world.run(20, lambda: admission.run_state.cursors[slow].watermark.step > marks[-1] + 12)
+    tell(campaign, Operator(world, Pin(job.version)))  # This save fails.
+    world.run(6)
+    campaign.save()
+    assert campaign.saved.intersection(marks) == set(marks[:whole])
+    world.run(1)
+    assert len(admission.run_state.cursors[slow].watermark.checkpoints) == 2
 
 
 def test_a_run_that_would_have_no_place_waits_until_the_earlier_states_are_saved(monkeypatch, tmp_path):
@@ -249,3 +280,30 @@ def test_a_run_that_would_have_no_place_waits_until_the_earlier_states_are_saved
     assert {pipeline.checkpoint_places for job in campaign.placement.fed() for pipeline in job.pipelines} == {
         1
     }
+
+
+def test_the_other_holders_write_for_a_worker_whose_mount_hangs(tmp_path, caplog):
+    campaign = Campaign(0)
+    world, campaign.world.task_s = campaign.world, 0.001
+    campaign.propose(Edition())
+    run = Run(world, "first", 0, 0.2)
+    assert world.run(20, run.is_admitted)
+    run.put()
+    (job,), placement, experience = campaign.placement.jobs, campaign.placement, saving.Experience()
+    assert world.run(10, lambda: run.position > 6)
+    writer = placement.members[job.by_name()["total"].coordinators[0]]
+    world.hung_hosts.add(writer.id)
+
+    def save():
+        """Returns how long it took."""
+        began, reached = world.now, run.position
+        work = saving.save(campaign.directory, job.version, "edge", tmp_path, None, experience=experience)
+        saved = asyncio.run(work).snapshots
+        assert {s.analysis for s in saved if s.state_version >= reached - 3} >= {"total", "chunked"}
+        assert not any(files.why_damaged(tmp_path / state.folder) for state in saved)
+        return world.now - began
+
+    assert 10 < save() < 15
+    assert f"worker {writer.name} on machine {writer.machine} hangs" in caplog.text
+    world.run(2)
+    assert save() < 5

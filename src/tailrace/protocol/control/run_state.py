@@ -68,6 +68,8 @@ class Cursor(Struct, frozen=True, array_like=True):
     """The steps that it will skip after all, unless their particles find room. It begins none of them."""
     is_hung: bool = False
     """The scheduler counts it as hung, suspended or not. Its readers then stop waiting for it."""
+    wanted: list[int] = []
+    """The checkpoints whose states it keeps beside its last ones, until a recorder has saved them."""
 
     @property
     def firm(self) -> set[int]:

@@ -25,9 +25,10 @@ def why(segments: Sequence[Segment], orphan: Segment) -> str:
     listed = [run for run in earlier if run.run in found]
     remedy = ""
     if len(found) > 1:
-        cause = (
-            f"{len(found)} earlier runs may have led up to step {step}, and it does not say which it follows"
-        )
+        doubt = "it does not say which it follows"
+        if orphan.stated_parent:
+            doubt = f"none is known as {orphan.stated_parent!r}"
+        cause = f"{len(found)} earlier runs may have led up to step {step}, and {doubt}"
         remedy = ", or `tailrace forget` this run and the other candidates"
     elif found:
         cause = f"the simulation's time does not go on from that of the run before step {step}"

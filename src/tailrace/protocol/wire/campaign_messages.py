@@ -102,6 +102,11 @@ class Write(Message):
 
     attempt: str
     snapshots: list[Snapshot]
+    avoided: list[str] = []
+    """The ids of the workers whose writes have hung, the latest last.
+
+    Of a state's holders, the first that is not among them writes it, or else the one that hung longest ago.
+    """
 
 
 class Written(Message):
@@ -114,6 +119,8 @@ class Written(Message):
     """The epoch in which it looked for the states, if every copy was in its place then."""
     is_disk_fault: bool = False
     """Whether the error is that of a disk that is full or fails."""
+    is_hung: bool = False
+    """It is not done, and has made no progress for a long time."""
 
 
 # A store and its helper process, which gets one order. The store answers each of its questions.

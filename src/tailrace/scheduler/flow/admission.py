@@ -249,8 +249,8 @@ class Admission:
     def steer(self, name: str, numbers: Numbers) -> None:
         self._run_state = steering.with_values(self.run_state, {name: numbers})
 
-    def hold_states(self, states: Collection[tuple[int, int]]) -> None:
-        self._run_state = leases.hold_states(self.run_state, states)
+    def hold_states(self, states: Collection[tuple[int, int]], wanted: dict[int, list[int]]) -> None:
+        self._run_state = leases.hold_states(self.run_state, states, wanted)
 
     def _with_ranks(self, run_state: RunState, progress: ProgressReport) -> RunState:
         """Takes in how far the ranks have come, and whether the run is ending."""

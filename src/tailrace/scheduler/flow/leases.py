@@ -189,14 +189,20 @@ def suspend(
     return summarise(replace(run_state, cursors=run_state.cursors | cursors), running, budget)
 
 
-def hold_states(run_state: RunState, states: Collection[tuple[int, int]]) -> RunState:
-    """Has the workers keep just these states for saves. Each is given by its pipeline and its version."""
+def hold_states(
+    run_state: RunState, states: Collection[tuple[int, int]], wanted: Mapping[int, list[int]]
+) -> RunState:
+    """Has the workers keep just these states for saves. Each is given by its pipeline and its version.
+
+    `wanted` has the `Cursor.wanted` of each pipeline that has any.
+    """
     changed, versions = {}, dict[int, list[int]]()
     for pipeline, version in sorted(states):
         versions.setdefault(pipeline, []).append(version)
     for pipeline, cursor in run_state.cursors.items():
-        if (held := versions.get(pipeline, [])) != cursor.held:
-            changed[pipeline] = replace(cursor, held=held)
+        held, steps = versions.get(pipeline, []), wanted.get(pipeline, [])
+        if held != cursor.held or steps != cursor.wanted:
+            changed[pipeline] = replace(cursor, held=held, wanted=steps)
     return replace(run_state, cursors=run_state.cursors | changed) if changed else run_state
 
 

@@ -31,7 +31,7 @@ from tailrace.scheduler.jobs.registry import JobRegistry
 
 
 def restart_points(
-    pasts: Iterable[RestoreSource | None], run: Leg, first_step: int, segments: Sequence[Segment] = ()
+    pasts: Iterable[RestoreSource | None], run: Leg, first_step: int, segments: Sequence[Segment]
 ) -> list[Snapshot]:
     """The origins as checkpoints, since the simulation has restarted here and may have to again.
 

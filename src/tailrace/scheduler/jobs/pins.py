@@ -1,24 +1,25 @@
 """The states that the workers keep for the sake of a save, though their pipelines have moved on.
 
-A save finds only each analysis' last checkpoints. If saves are slow, and one analysis is further behind than
-that, they might never find all states of the same checkpoint. So a recorder's save sets a goal: the latest
-checkpoint that it has found. Each slower analysis keeps its state of that one until the next save.
+A save finds only each analysis' last checkpoints. An analysis that is behind may later pass several at once,
+and the checkpoints that the directory has for the quicker ones would then never be whole. So a recorder's
+save makes its checkpoints wanted from each slower analysis, which keeps its states of those until they are
+saved. Only so many are wanted at a time, and the others are passed over.
 
-A new scheduler knows none of this, which costs a save another try, or a goal.
+A new scheduler knows none of this, which costs a save another try, or a checkpoint.
 """
 
 from collections import deque
-from dataclasses import dataclass, field
+from collections.abc import Collection
 from typing import NamedTuple
 
-from msgspec.structs import replace
-
 from tailrace.protocol.control.job_records import JobVersion
-from tailrace.protocol.state.legs import Leg
-from tailrace.protocol.state.snapshots import Snapshot
+from tailrace.protocol.control.placement import JobEntry, Pipeline
 from tailrace.scheduler.jobs.histories import Histories
 from tailrace.scheduler.jobs.registry import JobRegistry
 
+MOST_WANTED = 16
+WANTED_BYTES = 4 << 20
+"""No plan has the states of wanted checkpoints. So an analysis whose states take more has only one."""
 PIN_TICKS = 50
 """A save has this long to reach the workers, before the states that it has named may be dropped."""
 OPEN_SAVES = 2
@@ -31,58 +32,58 @@ class _Save(NamedTuple):
     """Each is a pipeline and a version."""
 
 
-@dataclass
-class _Goal:
-    run: Leg
-    step: int
-    behind: set[int]
-    """The pipelines that have yet to reach the checkpoint."""
-    states: list[Snapshot] = field(default_factory=list)
-    """The states of those that have reached it since the last save."""
-
-
 class PinKeeper:
     def __init__(self, registry: JobRegistry, histories: Histories) -> None:
         self._registry, self._histories = registry, histories
         self._held_until: dict[tuple[int, int], int] = {}
         """By pipeline and version: the tick at which a state is let go."""
-        self._goals: dict[int, _Goal] = {}
         self._saves: dict[int, deque[_Save]] = {}
-        """Goals and saves go by the id of the recipe."""
+        """By the id of the recipe."""
+        self._wanted: dict[int, dict[int, list[int]]] = {}
+        """By the id of the recipe and by pipeline: as `Cursor.wanted`."""
 
     def pin_present(self, version: JobVersion, ticks: int) -> None:
         """Keeps the present states of the job's pipelines for a short time."""
         self._held_until |= dict.fromkeys(self._present(version), ticks + PIN_TICKS)
         self._tell_workers()
 
-    def begin_save(self, version: JobVersion, ticks: int) -> list[Snapshot]:
-        """Pins what a save is to write. Returns the states that were kept for it, beside the present ones."""
-        goal = self._goals.pop(version.id, None)
-        kept = goal.states if goal else []
-        save = _Save(ticks + PIN_TICKS, self._present(version) | {state.id for state in kept})
+    def begin_save(self, version: JobVersion, ticks: int) -> None:
+        """Pins what a save is to write."""
+        save = _Save(ticks + PIN_TICKS, self._present(version))
         self._saves.setdefault(version.id, deque(maxlen=OPEN_SAVES)).append(save)
-        if goal and goal.behind:
-            self._goals[version.id] = _Goal(goal.run, goal.step, goal.behind)
-        elif version.recorded and self._registry.run:
-            self._goals[version.id] = self._next_goal(version, self._registry.run.id)
+        if version.recorded:
+            self._want_checkpoints(version)
         self._tell_workers()
-        live = {pipeline.id for _, pipeline in self._histories.live_pipelines(version)}
-        return [state for state in kept if state.pipeline in live]  # A job's end frees all that it held.
+
+    def end_save(self, version: JobVersion, saved: Collection[tuple[int, int]]) -> None:
+        """Lets go of the wanted checkpoints whose states are among the `saved`, or can no longer be had."""
+
+        def is_owed(pipeline: Pipeline, step: int) -> bool:
+            watermark = self._histories.watermark(pipeline)
+            if (mark := next((own for own in watermark.checkpoints if own.step == step), None)) is None:
+                return (watermark.state_version or 0) < step
+            return mark.state_version >= 0 and (pipeline.id, mark.state_version) not in saved
+
+        if wanted := self._wanted.get(version.id):
+            self._wanted[version.id] = {
+                pipeline.id: [step for step in wanted[pipeline.id] if is_owed(pipeline, step)]
+                for _, pipeline in self._histories.live_pipelines(version)
+                if pipeline.id in wanted
+            }
+            self._tell_workers()
 
     def advance(self, ticks: int) -> None:
-        """Lets go of old pins, and keeps the goals' new states. Call it before a run state goes out."""
+        """Lets go of old pins. Call it before a run state goes out."""
         self._held_until = {state: until for state, until in self._held_until.items() if ticks < until}
         for recipe, saves in list(self._saves.items()):
             while saves and saves[0].until <= ticks:
                 saves.popleft()
             if not saves:
                 del self._saves[recipe]
-        for recipe, goal in list(self._goals.items()):
+        for recipe in list(self._wanted):
             version = self._registry.table.latest_version(recipe)
             if not (version and version.recorded):
-                del self._goals[recipe]
-            elif goal.behind:
-                self._follow(version, goal)
+                del self._wanted[recipe]
         self._tell_workers()
 
     def _present(self, version: JobVersion) -> set[tuple[int, int]]:
@@ -92,30 +93,28 @@ class PinKeeper:
             for held in self._histories.watermark(pipeline).state_versions
         }
 
-    def _next_goal(self, version: JobVersion, run: Leg) -> _Goal:
-        watermarks = {
-            pipeline.id: self._histories.watermark(pipeline)
-            for job, pipeline in self._histories.live_pipelines(version)
-            if job.run == run
-        }
-        marks = [mark.step for watermark in watermarks.values() for mark in watermark.checkpoints]
-        step = max(marks, default=0)
-        behind = {pipeline for pipeline, watermark in watermarks.items() if watermark.step < step}
-        return _Goal(run, step, behind)
+    def _want_checkpoints(self, version: JobVersion) -> None:
+        """Of the checkpoints that the save has found, the latest come first.
 
-    def _follow(self, version: JobVersion, goal: _Goal) -> None:
-        behind, goal.behind = goal.behind, set()
-        for job, pipeline in self._histories.live_pipelines(version):
-            if pipeline.id not in behind:
-                continue
-            if (watermark := self._histories.watermark(pipeline)).step < goal.step:
-                goal.behind.add(pipeline.id)
-                continue
-            states = self._histories.states_of(job, pipeline, watermark)
-            if exact := next((state for state in states if state.is_exact_for(goal.step)), None):
-                goal.states.append(replace(exact, step=goal.step, is_checkpoint=True))
+        One that an analysis has passed is about to be saved, and takes a place only if saves keep failing.
+        """
+        wanted, live = self._wanted.setdefault(version.id, {}), list(self._histories.live_pipelines(version))
+        marks: dict[int, set[int]] = {job.id: set() for job, _ in live}
+        for job, pipeline in live:
+            marks[job.id].update(mark.step for mark in self._histories.watermark(pipeline).checkpoints)
+        for job, pipeline in live:
+            reached, own = self._histories.watermark(pipeline).step, wanted.get(pipeline.id, [])
+            if new := sorted((n for n in marks[job.id] if n > reached and n not in own), reverse=True):
+                most = self._most_wanted(job, pipeline)
+                room = min(most - sum(step > reached for step in own), 2 * most - len(own))
+                wanted[pipeline.id] = sorted([*own, *new[: max(0, room)]])
+
+    def _most_wanted(self, job: JobEntry, pipeline: Pipeline) -> int:
+        spec = self._registry.specs.get(job.id)
+        size_bytes = spec.analyses[pipeline.id - job.id].state_bytes.total if spec else WANTED_BYTES
+        return max(1, min(MOST_WANTED, WANTED_BYTES // max(1, size_bytes)))
 
     def _tell_workers(self) -> None:
-        for_goals = {state.id for goal in self._goals.values() for state in goal.states}
         for_saves = (save.states for saves in self._saves.values() for save in saves)
-        self._registry.admission.hold_states(for_goals.union(self._held_until, *for_saves))
+        wanted = {pipeline: steps for own in self._wanted.values() for pipeline, steps in own.items()}
+        self._registry.admission.hold_states(set(self._held_until).union(*for_saves), wanted)

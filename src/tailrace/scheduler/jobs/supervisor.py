@@ -219,15 +219,14 @@ class Supervisor:
             if request.keeps or not version.is_kept:
                 saved = replace(version, saved=request.saved, is_kept=request.keeps, saved_run=request.run)
                 self._last_saves[version.name] = request.states
+                self._pins.end_save(version, set(request.states))
                 self._note_saved_states(replace(saved, saved_states=[]))
             return Pinned(History())
-        kept, reached = (
-            self._pins.begin_save(version, ticks),
-            self._registry.admission.run_state.schedule.reached,
-        )
+        self._pins.begin_save(version, ticks)
+        reached = self._registry.admission.run_state.schedule.reached
         history = self._histories.with_live_states(version, reached)
         segments = self._histories.with_watched_copies(version, history.segments, is_for_save=True)
-        return Pinned(History(segments, [*kept, *history.snapshots]))
+        return Pinned(History(segments, history.snapshots))
 
     def forget(self, request: Forget) -> Forgotten:
         if (version := self._table.latest_version(request.campaign)) is None:
@@ -553,7 +552,7 @@ class Supervisor:
         segments = lineage.recent(history.segments, table.record(version.name).runs_in_use(version))
         segments = [replace(leg, unserved=False) if leg.run == run.id else leg for leg in segments]
         segments = lineage.adopting(segments, {state.run for state in verdict.adopted.values()})
-        states = table.history(version).snapshots + restart_points(pasts, run.id, first_step)
+        states = table.history(version).snapshots + restart_points(pasts, run.id, first_step, segments)
         table.put_history(version, History(segments, states))
 
 

@@ -32,6 +32,9 @@ SMALL_STATE_BYTES = 1 << 20
 """A worker resumes up to this much of a state in less time than it takes to start a process."""
 ABANDONED_SAVE_TICKS = 300
 """A save is ended and forgotten once no analyst has asked about it for this long."""
+HUNG_SAVE_TICKS = 100
+SLOWEST_BYTES_PER_TICK = 1_000_000
+"""A save hangs once it has been silent for that long, beyond the time that its bytes take at this rate."""
 _Outcome: TypeAlias = cm.Done | cm.Compiled | cm.Recalled
 
 
@@ -75,6 +78,12 @@ class _Saving(_HelperProcess):
     """The value for `Written.complete_in`."""
     asked_at: int = 0
     """The tick at which an analyst last asked how the writing goes."""
+    heard_at: int = 0
+    given_bytes: int = 0
+    """The tick at which it last asked for a part of a state, and how much it has been given so far."""
+
+    def is_hung(self, ticks: int) -> bool:
+        return ticks - self.heard_at > HUNG_SAVE_TICKS + self.given_bytes // SLOWEST_BYTES_PER_TICK
 
 
 class HelperManager:
@@ -165,18 +174,20 @@ class HelperManager:
             save = self._saves.get(attempt)
             if save and self._machine.ticks - save.asked_at >= TIMEOUTS.beat:
                 del self._askers[link]
-                self._machine.send(link, cm.Written(is_done=False))
+                self._machine.send(link, cm.Written(is_done=False, is_hung=save.is_hung(self._machine.ticks)))
 
     def write(self, link: Link, write: cm.Write) -> None:
         view = self._view
         if write.attempt not in self._saves:
             wanted = {state.id for state in write.snapshots}
+            turns = {worker: place for place, worker in enumerate(write.avoided, 1)}
             states = {
                 key: item.parts
                 for key, item in self._replicas.items.items()
                 if key.kind is m.Kind.STATE
                 and (key.pipeline, key.step) in wanted
-                and view.holders(key)[0] == view.me
+                and min(view.holders(key), key=lambda holder: turns.get(view.workers[holder].id, 0))
+                == view.me
             }
             partitions = [
                 sorted(key.partition for key in states if (key.pipeline, key.step) == s.id)
@@ -186,7 +197,9 @@ class HelperManager:
                 self._machine.send(link, cm.Written(True, partitions, complete_in=view.complete_in))
                 return
             order = cm.Dump(write.snapshots, partitions, f"{view.workers[view.me].id}.npz")
-            self._saves[write.attempt] = _Saving(self._launch(order), order, states, view.complete_in)
+            self._saves[write.attempt] = _Saving(
+                self._launch(order), order, states, view.complete_in, heard_at=self._machine.ticks
+            )
         self._saves[write.attempt].asked_at = self._machine.ticks
         self._askers[link] = write.attempt
         self._answer_askers()
@@ -198,8 +211,10 @@ class HelperManager:
         match message, helper:
             case m.Fetch(name), _:
                 self._machine.send(link, m.Fetched(name), self._documents.get(name, b""))
-            case cm.AskState() as ask, _Saving(states=states):
-                self._machine.send(link, cm.GiveState(link), states[_key(ask)][ask.part])
+            case cm.AskState() as ask, _Saving() as save:
+                part = save.states[_key(ask)][ask.part]
+                save.heard_at, save.given_bytes = self._machine.ticks, save.given_bytes + len(part)
+                self._machine.send(link, cm.GiveState(link), part)
             case cm.AskState() as ask, _Resuming() | _Compiling() if not self._view.is_sealed:
                 held_here = self._replicas.get(key := _key(ask)) or key.pipeline not in self._view.pipelines
                 holder = self._view.me if held_here else self._view.holders(key)[0]

@@ -390,7 +390,11 @@ class Coordinator:
         marked = [
             Checkpoint(step + 1, state_version, *state) for step in named if first <= step < watermark.step
         ]
-        return replace(watermark, checkpoints=(*noted, *marked)[-places:]) if marked else watermark
+        if not marked and len(noted) <= places:
+            return watermark
+        marks, wanted = (*noted, *marked), self._run_state.cursors[self._pipeline.id].wanted
+        older = (mark for mark in marks[:-places] if mark.step in wanted)
+        return replace(watermark, checkpoints=(*older, *marks[-places:]))
 
     def _refusal_of(self, shift: shifts.Shift) -> str:
         layouts = self._view.run_of(self._pipeline).layouts.values()
