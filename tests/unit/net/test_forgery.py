@@ -1,14 +1,13 @@
 """Whoever sits between two ends and lacks the token gets nothing of their own delivered, on any link."""
 
-import ctypes
 import random
 import subprocess
 import sys
 
 import pytest
 import uvloop
-from cryptography.hazmat.backends.openssl import backend
 
+from tailrace.errors import ClusterError
 from tailrace.net import frames, handshake
 from tailrace.net.stream import openssl, segments
 from tailrace.net.system import pages
@@ -159,14 +158,17 @@ def test_each_tag_of_the_native_sender_has_a_nonce_of_its_own_while_bodies_queue
     assert serials == sorted(set(serials)) and len(serials) > 2 * len(sent)
 
 
-def test_the_thread_calls_the_openssl_of_cryptography(monkeypatch):
-    monkeypatch.setattr(openssl, "NAMES", ["OpenSSL_version_num"])
-    (address,) = next(openssl._candidates())
-    assert ctypes.CFUNCTYPE(ctypes.c_ulong)(address)() == backend.openssl_version_number()
+def test_an_openssl_is_used_only_if_it_gives_the_known_tag(monkeypatch):
+    assert PlainTagger(openssl.KNOWN_KEY).tag(openssl.KNOWN_NONCE, openssl.KNOWN_BYTES) == openssl.KNOWN_TAG
+    first = next(openssl._candidates())
+    monkeypatch.setattr(openssl, "_candidates", lambda: [first])
+    monkeypatch.setattr(openssl, "KNOWN_TAG", bytes(16))
+    with pytest.raises(ClusterError, match="no OpenSSL"):
+        openssl.functions.__wrapped__()
 
 
-WITHOUT_SYMBOLS = """
-import os, uvloop
+WITHOUT_PYTHONS_OPENSSL = """
+import os, sys, uvloop
 from tests.unit.net.test_forgery import Beat, Use, openssl, passes, wire
 
 async def exchange():
@@ -175,10 +177,10 @@ async def exchange():
             assert await passes(link.dialler, link.far, Beat(), os.urandom(size_bytes))
         assert link.accepted[0].damaged_frames == 0
 
-openssl.SYMBOL_TABLE = 12345
+sys.modules["_hashlib"] = None
 uvloop.run(exchange())
 """
 
 
-def test_a_rank_whose_cryptography_has_been_stripped_sends_all_the_same(pytestconfig):
-    subprocess.run([sys.executable, "-c", WITHOUT_SYMBOLS], cwd=pytestconfig.rootpath, check=True)
+def test_a_rank_whose_python_has_no_shared_openssl_sends_all_the_same(pytestconfig):
+    subprocess.run([sys.executable, "-c", WITHOUT_PYTHONS_OPENSSL], cwd=pytestconfig.rootpath, check=True)

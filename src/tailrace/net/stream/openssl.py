@@ -1,20 +1,15 @@
-"""Finds OpenSSL's functions for the native threads, which cannot call `cryptography` without the GIL.
+"""Finds OpenSSL's functions for the native threads, which tag a link's bytes without the GIL.
 
-They call the OpenSSL that `cryptography` itself uses. That is loaded already, obeys the site's policy if it
-is the system's, and is otherwise a recent one, whose GMAC is several times as fast as that of OpenSSL 3.0.
-A wheel of `cryptography` keeps its copy private, so the host program's libraries cannot clash with it.
+They call the shared library behind Python's `hashlib`. That is loaded already, and obeys the site's policy if
+it is the system's. A Python that has OpenSSL built in, or cannot load its own, takes the system's.
 """
 
 import ctypes
-import mmap
 import struct
-import sys
 from collections.abc import Iterator
 from contextlib import suppress
 from functools import cache
-
-import numpy as np
-from cryptography.hazmat.bindings import _rust
+from importlib import import_module
 
 from tailrace.errors import ClusterError
 from tailrace.net import _receiver, _sender
@@ -30,14 +25,9 @@ NAMES = (
 )
 """In the order of the table in `segments.h`."""
 SYSTEM_LIBRARIES = ("libcrypto.so.4", "libcrypto.so.3", "libcrypto.so.1.1")
-
-ELF64_LITTLE_ENDIAN = b"\x7fELF\x02\x01"
-SECTIONS = struct.Struct("<40xQ12xH")
-"""Where an ELF file's section headers lie, and how many there are."""
-SECTION = np.dtype("u4,u4,u8,u8,u8,u8,u4,u4,u8,u8")
-SECTION.names = ("name", "type", "flags", "address", "offset", "size", "link", "info", "align", "entry")
-SYMBOL = np.dtype([("name", "u4"), ("kind", "u2"), ("section", "u2"), ("address", "u8"), ("size", "u8")])
-SYMBOL_TABLE = 2
+KNOWN_KEY, KNOWN_NONCE, KNOWN_BYTES = bytes(range(32)), bytes(range(12)), bytes(range(250)) * 5
+KNOWN_TAG = bytes.fromhex("04e64c972c74f3c1a197565b8cd5ffae")
+"""A library is used only if it gives this tag for those bytes, which are a whole block and part of another."""
 
 
 @cache
@@ -45,52 +35,27 @@ def functions() -> bytes:
     """The table that a native module's `use_openssl` takes. Those of `net` have it afterwards."""
     for addresses in _candidates():
         table = struct.pack(f"{len(NAMES)}P", *addresses)
-        if _sender.use_openssl(table) and _receiver.use_openssl(table):
+        if _sender.use_openssl(table) and _receiver.use_openssl(table) and _gives_known_tag():
             return table
     raise ClusterError(
-        "there is no OpenSSL with AES-GCM that Tailrace's threads can call: "
-        "install `cryptography` from its wheel, or the system's libcrypto"
+        "there is no OpenSSL with AES-GCM that Tailrace's threads can call: install the system's libcrypto, "
+        "as in the package libssl3 or openssl-libs"
     )
 
 
 def _candidates() -> Iterator[list[int]]:
-    """The later ones serve only if `cryptography` has a private OpenSSL, and has been stripped."""
-    with suppress(OSError, LookupError, ValueError, AttributeError):
-        yield _private(_rust.__file__, "PyInit__rust")
-    behind_hashlib = getattr(sys.modules.get("_hashlib"), "__file__", None)
-    for path in (_rust.__file__, behind_hashlib, *SYSTEM_LIBRARIES):
+    with suppress(ImportError, OSError, AttributeError):
+        yield _exported_by(getattr(import_module("_hashlib"), "__file__", None))
+    for name in SYSTEM_LIBRARIES:
         with suppress(OSError, AttributeError):
-            yield [_exported(path, name) for name in NAMES]
+            yield _exported_by(name)
 
 
-def _exported(path: str | None, name: str) -> int:
-    return ctypes.cast(ctypes.CDLL(path)[name], ctypes.c_void_p).value or 0
+def _exported_by(path: str | None) -> list[int]:
+    """None stands for the program itself."""
+    library = ctypes.CDLL(path)
+    return [ctypes.cast(library[name], ctypes.c_void_p).value or 0 for name in NAMES]
 
 
-def _private(path: str, exported: str) -> list[int]:
-    """Looks the functions up in a loaded library's symbol table. `exported` shows where it was loaded."""
-    with open(path, "rb") as file:
-        image = mmap.mmap(file.fileno(), 0, access=mmap.ACCESS_READ)
-    if image[: len(ELF64_LITTLE_ENDIAN)] != ELF64_LITTLE_ENDIAN:
-        raise ValueError(f"{path} has another format")
-    start, count = SECTIONS.unpack_from(image)
-    sections = np.frombuffer(image, SECTION, count, start)
-    table = sections[sections["type"] == SYMBOL_TABLE][0]
-    symbols = np.frombuffer(image, SYMBOL, table["size"] // SYMBOL.itemsize, table["offset"])
-    names_start, names_bytes = sections[table["link"]][["offset", "size"]].item()
-
-    def look_up(name: str) -> tuple[int, bytes]:
-        """The function's address in the file, and its code. A name may also be the end of a longer one."""
-        place, end = names_start, names_start + names_bytes
-        while (place := image.find(name.encode() + b"\0", place + 1, end)) > 0:
-            for _, _, section, address, size in symbols[symbols["name"] == place - names_start].tolist():
-                if section:
-                    offset = int(sections[section]["offset"]) + address - int(sections[section]["address"])
-                    return address, image[offset : offset + size]
-        raise LookupError(name)
-
-    base = _exported(path, exported) - look_up(exported)[0]
-    found = [(base + address, code) for address, code in map(look_up, NAMES)]
-    if any(not code or ctypes.string_at(address, len(code)) != code for address, code in found):
-        raise ValueError(f"{path} has been replaced since it was loaded")
-    return [address for address, _ in found]
+def _gives_known_tag() -> bool:
+    return _receiver.tag(_receiver.new_tagger(KNOWN_KEY), KNOWN_NONCE, KNOWN_BYTES) == KNOWN_TAG
