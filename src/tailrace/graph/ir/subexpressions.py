@@ -69,7 +69,7 @@ class CommonSubexpressions:
             case None | str() | int() | float() | complex() | np.dtype() | range():
                 return repr(value)
             case np.ndarray() if type(value) is np.ndarray and value.nbytes <= COMPARED_BYTES:
-                return value.dtype, value.shape, blake2b(value.tobytes()).digest()
+                return value.dtype, value.shape, blake2b(value.tobytes(), usedforsecurity=False).digest()
             case list() | tuple():
                 parts = value
             case dict():

@@ -25,7 +25,7 @@ Table: TypeAlias = Mapping[str, bytes]
 
 
 def digest(packed: bytes) -> str:
-    return blake2b(packed, digest_size=16).hexdigest()
+    return blake2b(packed, digest_size=16, usedforsecurity=False).hexdigest()
 
 
 def unpack(packed: bytes) -> NDArray[np.int64]:

@@ -27,7 +27,7 @@ def tally_of(spans: Iterable[tuple[int, int]], total_rows: int) -> RowTally:
     def hashed(edge: int) -> int:
         if edge in (0, total_rows):
             return min(edge, 1)
-        return int.from_bytes(blake2b(str(edge).encode(), digest_size=8).digest())
+        return int.from_bytes(blake2b(str(edge).encode(), digest_size=8, usedforsecurity=False).digest())
 
     return RowTally(sum(hashed(stop) - hashed(start) for start, stop in spans) % _MODULUS, total_rows == 0)
 

@@ -125,4 +125,4 @@ class OperandOfSum(Struct, frozen=True, array_like=True, gc=False, tag=2):
 
 
 def digest(program: bytes) -> str:
-    return blake2b(program, digest_size=12).hexdigest()
+    return blake2b(program, digest_size=12, usedforsecurity=False).hexdigest()
