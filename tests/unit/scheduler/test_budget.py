@@ -291,6 +291,19 @@ def test_an_element_that_a_list_picks_counts_for_more_than_its_bytes():
     assert "pick 9,000,000 elements" in plan([of_first_rank((0, 9 * MB, 1), lists=("", "list"))]).shortfall
 
 
+@pytest.mark.parametrize(("arrays", "is_refused"), [(1, False), (3, True)])
+def test_declared_blocks_count_against_put_timeout_together_with_the_boxes(arrays, is_refused):
+    blocks = Decomposition.of((0, ((n, n + 1, 1),)) for n in range(8192))
+    layouts = {name: Layout(name, (8192,), "uint8", blocks) for name in "xyz"[:arrays]}
+    spec = reading(reads={0: [Read(name, ((0, 8192, 1),)) for name in layouts]})
+    demand = Demand(Run(Leg("run"), layouts, [""], [None], 0.2), [Claim(0, 0, spec)])
+    placement = assignment.arrange(Placement(), [Member("0", "", "", 0, 1000 * MB)], demand, {})
+    assert (
+        "check 24,573 further blocks" in (refusal := memory_plan.plan(placement, demand).shortfall)
+    ) == is_refused
+    assert ("put_timeout" in refusal) == is_refused
+
+
 def test_the_plan_counts_a_copy_that_is_sent_because_sharing_would_make_many_boxes():
     slices = of_first_rank(*((n, n + 500, 1) for n in range(0, MB, 1000)))
     _, demand = placed([slices, of_first_rank((0, MB, 1))])

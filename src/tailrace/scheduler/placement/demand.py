@@ -134,7 +134,7 @@ class Demand(Tiling):
         self.whole = self.pinned_by(self.pipelines)
         """By rank, `piece` plus the separate copies that some pipelines get."""
         self.most_parts = max(effort.parts for effort in efforts)
-        """The most boxes that one rank cuts out of its blocks."""
+        """The most boxes that one rank cuts out of its blocks. Starting a summary counts as one more."""
         self.most_listed = max(effort.listed for effort in efforts)
         """The most elements that one rank picks by lists of indices."""
 
@@ -321,7 +321,7 @@ def _effort(run: Run, claims: Sequence[Claim], rank: int) -> _Effort:
         static[claim.job].append([read for read in reads if layouts[read.array].static])
     reads, parts = [read for tile in divided for read in tile.reads], 0
     for read in (*reads, *{read for read in chain(*asked) if layouts[read.array].static}):
-        parts += len(layouts[read.array].blocks.boxes_meeting(rank, read.box))
+        parts += len(layouts[read.array].blocks.boxes_meeting(rank, read.box)) * (1 + read.is_tiny)
     sums = [read for read in reads if isinstance(read.summary, SumSpec)]
     return _Effort(
         static={job: exactly(tiles.static_tile(own).reads) for job, own in static.items()},

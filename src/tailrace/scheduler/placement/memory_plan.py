@@ -406,18 +406,27 @@ def _why_beyond_ranks(demand: Demand, slots: int, rank: int) -> str:
             f"buffer_bytes is {run.buffer_bytes[rank]}. Raise that, or read less."
         )
     passed_bytes = max(demand.whole.max(), demand.passed.max())
-    picking_s = demand.most_parts / PARTS_PER_S + demand.most_listed / LISTED_PER_S
+    blocks = _most_further_blocks(run) if demand.claims else 0
+    picking_s = (demand.most_parts + blocks) / PARTS_PER_S + demand.most_listed / LISTED_PER_S
     # The two are not added up, or a lower job's boxes could leave an alert no time for its pass.
     if (needed_s := passed_bytes / COPY_BYTES_PER_S) > run.put_timeout_s:
         work = f"copy {_mb(passed_bytes)}"
     elif (needed_s := picking_s) > run.put_timeout_s:
         work = f"cut out {demand.most_parts:,} boxes and pick {demand.most_listed:,} elements by lists"
+        work = f"check {blocks:,} further blocks, {work}" if blocks else work
     else:
         return ""
     return (
         f"a rank would {work} a step, which may not fit in its put_timeout of "
         f"{run.put_timeout_s:g} s. Make that {ceil(round(needed_s * 1e3, 6)) / 1e3:g} s, or read less."
     )
+
+
+def _most_further_blocks(run: Run) -> int:
+    """The most blocks that one rank has beyond one of each array. `put` checks each, whether read or not."""
+    changing = (layout for layout in run.layouts.values() if not layout.static)
+    counts = (np.bincount(layout.blocks.ranks, minlength=run.size).clip(min=1) - 1 for layout in changing)
+    return int(sum(counts, np.zeros(run.size, int)).max())
 
 
 def _shared_slots(slots: int, demand: Demand) -> tuple[int, dict[int, int]]:
