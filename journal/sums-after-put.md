@@ -42,6 +42,17 @@ The worst layouts tried, with lines of two or three elements, took 70 to 100 ms 
 - **Latency.** A step's summaries leave only after its sums are made, also those of a higher priority. A solver that holds the GIL waits for the sums in `put`, within the 50 ms that it gives the bridge's thread.
 - **The put in C** is not used for a step with sums. So blocks of up to 1 MiB are never summed.
 
+Whole ranks were timed in turn with 0.8.0, three times each, on four cores of a shared machine with a load near 50. Each figure is one run's median, in ms, for two ranks of 48 MB.
+
+| | 0.8.0 | Now |
+|---|---|---|
+| The main job's stall, which has no sums | 2.62, 2.47, 3.32 | 3.14, 3.05, 2.66 |
+| A bare copy in those runs | 3.73, 4.28, 5.43 | 4.82, 4.21, 4.62 |
+| Three moments of float64: the stall from Python | 2.61, 2.51, 2.26 | 3.69, 4.08, 3.51 |
+| From C | 3.27, 3.49, 3.16 | 4.45, 3.67, 4.55 |
+| The rank's CPU time for a step, in both languages | 3.0 to 4.4 | 10.9 to 13.4 |
+| The rank's buffers, in MB | 2.4 to 4.2 | 202.5 |
+
 ## Wrong guesses
 
 - **That the verdicts could stay as they were.** Once a sum was cheap beside sending, it was also made where 40% of its elements were sent anyway, and `put` copied those twice. Hence the parts that are cut from the copy.
