@@ -27,7 +27,7 @@ NAMES = (
 SYSTEM_LIBRARIES = ("libcrypto.so.4", "libcrypto.so.3", "libcrypto.so.1.1")
 KNOWN_KEY, KNOWN_NONCE, KNOWN_BYTES = bytes(range(32)), bytes(range(12)), bytes(range(250)) * 5
 KNOWN_TAG = bytes.fromhex("04e64c972c74f3c1a197565b8cd5ffae")
-"""A library is used only if it gives this tag for those bytes, which are a whole block and part of another."""
+"""A library is used only if it gives this tag for those bytes: a whole block and part of another."""
 
 
 @cache
