@@ -21,7 +21,7 @@ That missed a rename (5833) and failed a job after a `chmod` (5835). After a cra
 The hashes travel with a step's values to the coordinator, which pins them or fails the step. The scheduler hands them to the next leg.
 Executors are told the pins too. One that disagrees emits nothing, so no other state is made from its values. It ends itself once the file has the pinned contents again.
 
-Dates and environment variables are not pinned. Workers differ in those for good reasons, such as `SLURM_PROCID`. Nor is a file that the import writes.
+Dates are not pinned, nor is a file that the import writes. Workers differ in environment variables for good reasons, such as `SLURM_PROCID`, so those [only give a `reason`](bugs/8017-what-an-import-read-changes-silently.md).
 
 ## What went wrong on the way
 

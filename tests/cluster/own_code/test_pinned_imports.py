@@ -111,10 +111,20 @@ def test_a_leg_that_has_yet_to_commit_a_step_pins_its_imports_for_the_next(clien
     eventually(lambda: rank.put() or next(results).value == 1)
 
 
-@pytest.mark.parametrize("code", ["numpy.memmap(TABLE, mode='r')", "open(TABLE, 'rb', 0)"])
+MAPPED_AND_CLOSED = """None
+import ctypes
+libc = ctypes.CDLL(None)
+libc.mmap.restype = ctypes.POINTER(ctypes.c_char)
+with open(TABLE, "rb") as file:
+    FIRST = libc.mmap(None, 1, 1, 1, file.fileno(), 0)
+del file
+"""
+
+
+@pytest.mark.parametrize("code", ["numpy.memmap(TABLE, mode='r')", "open(TABLE, 'rb', 0)", MAPPED_AND_CLOSED])
 def test_no_step_sees_an_edit_through_a_file_that_the_import_has_kept_open(client, rank, model, table, code):
     gain = "int(bytes(KEPT))" if "memmap" in code else "int(KEPT.seek(0) or KEPT.read())"
-    module = model(f"KEPT = {code}", gain)
+    module = model(f"KEPT = {code}", "int(FIRST[0])" if code is MAPPED_AND_CLOSED else gain)
     gains = client.array("u").apply(module.heat, shape=(2,), dtype=int)[:, 0]
     results = client.submit({"gains": gains}).results("gains", timeout=60)
     getattr(module.KEPT, "close", tuple)()
@@ -128,6 +138,39 @@ def test_no_step_sees_an_edit_through_a_file_that_the_import_has_kept_open(clien
     assert str(table) in str(after(partial(table.write_text, "7")))
     assert str(table) in str(after(tuple))
     assert after(partial(table.write_text, "1")) == 1
+
+
+def values_and_reasons(client, rank, heat, *changes):
+    """Each change comes before a step, and is given the id of the process that made the last value."""
+    results = client.submit({"gains": client.array("u").apply(heat, shape=(2,), dtype=int)}).results(
+        "gains", timeout=60
+    )
+    found = []
+    for change in *changes, None:
+        rank.put()
+        found.append(next(results))
+        if change:
+            change(int(found[-1].value[1]))
+    return [result.value[0] for result in found], [result.reason for result in found]
+
+
+def test_an_edit_of_a_file_that_the_import_keeps_open_for_writing_is_named(client, rank, model, table):
+    heat = model("KEPT = numpy.memmap(TABLE)", "int(bytes(KEPT))").heat
+    changes = (lambda _: table.touch()), (lambda _: table.write_text("7")), int
+    values, reasons = values_and_reasons(client, rank, heat, *changes)
+    assert values == [1, 1, 7, 7]
+    assert [*map(bool, reasons)] == [False, False, True, False] and str(table) in reasons[2]
+
+
+def test_so_is_a_variable_that_a_new_import_finds_changed(client, rank, model, monkeypatch):
+    """The module stands in for a launcher, which would give a new worker another value."""
+    monkeypatch.setenv("GAIN", "1")
+    code = "os.environ['GAIN'] = str(os.getpid())\nGAIN = int(os.environ['GAIN'])"
+    values, reasons = values_and_reasons(
+        client, rank, model(code).heat, int, lambda pid: psutil.Process(pid).kill()
+    )
+    assert values[0] == values[1] != values[2]
+    assert reasons[:2] == ["", ""] and "the environment variable 'GAIN'" in reasons[2]
 
 
 def test_a_log_and_the_environment_are_not_pinned(client, rank, model, table):

@@ -19,8 +19,8 @@ from tailrace.executor.reads.watcher import Watcher, is_open
 from tailrace.protocol.restarts import import_pins, reads
 from tailrace.protocol.restarts.reads import Subject
 
-_UNPINNED = "variable", "mtime", "ctime"
-"""These kinds of read are no contents. Each worker has its own environment, and a copy has its own dates."""
+_UNPINNED = "mtime", "ctime"
+"""These kinds of read are no contents, and a file's copy has its own dates."""
 
 
 class ImportChangedError(Exception):
@@ -37,7 +37,7 @@ class ImportReads:
         self._torn: Subject | None = None
         """A file that was written while an import had it open, so that no fingerprint stands for that."""
         self._kept_open: dict[Subject, os.stat_result] = {}
-        """The files that imports have left open, through which a step would see an edit."""
+        """The files that imports have left open or mapped, through which a step would see an edit."""
         self._has_refused = False
         self._is_importing = False
 
@@ -59,7 +59,12 @@ class ImportReads:
             raise ImportChangedError(refusal)
 
     def refusal(self, received: bytes) -> str:
-        self._torn = self._torn or next(filter(self._was_edited, self._kept_open), None)
+        for read in [*filter(self._was_edited, self._kept_open)]:
+            if read.kind == "writable":
+                self.packed = import_pins.merged(self.packed, reads.pack({read: reads.DATA}))
+                del self._kept_open[read]
+            else:
+                self._torn = self._torn or read
         if self._torn:
             self._has_refused = True
             return f"{self._torn} was written while a module that the workers import had it open"
@@ -104,17 +109,34 @@ class ImportReads:
         # A later import may ask whether a file is there, and open nothing if it is not.
         inputs |= {Subject("presence", read.name) for read in inputs if read.kind == "file"}
         inputs = set(filter(_is_pinned, inputs))
+        for read in (read for read in observed.subjects if read.kind == "file"):
+            with suppress(OSError):
+                status = os.stat(locate(read.name))
+                # A file that the import itself has written is its output.
+                is_unwritten = read in observed.written and status.st_mtime_ns <= began_ns
+                if is_unwritten or status.st_ino in observed.dates_at_opening_ns:
+                    inputs.add(Subject("writable", read.name))
         self.packed = import_pins.merged(self.packed, Watcher(is_in_run=False).packed(Observed(inputs)))
         noted = reads.unpack(self.packed)
-        for read in (read for read in sorted(inputs) if read.kind in ("file", "module")):
+        for read in (read for read in sorted(inputs) if read.kind in ("file", "writable", "module")):
             with suppress(OSError):
                 status = os.stat(locate(read.name))
                 # HDF5 gives a file a new date as it opens it for updating.
                 is_updatable = status.st_ino in observed.dates_at_opening_ns
-                if began_ns < status.st_mtime_ns <= time.time_ns() and not is_updatable:
+                if (
+                    began_ns < status.st_mtime_ns <= time.time_ns()
+                    and not is_updatable
+                    and read.kind != "writable"
+                ):
                     self._torn = read
-                if read.kind == "file" and read in noted and not is_updatable and is_open(read):
+                is_watched = read.kind == "writable" or (read.kind == "file" and not is_updatable)
+                if is_watched and read in noted and (is_open(read) or _is_mapped(read)):
                     self._kept_open.setdefault(read, status)
+
+
+def _is_mapped(file: Subject) -> bool:
+    with open("/proc/self/maps", "rb") as maps:
+        return b" " + os.fsencode(os.path.realpath(locate(file.name))) + b"\n" in maps.read()
 
 
 def _is_analysts(spec: ModuleSpec) -> bool:

@@ -3,6 +3,9 @@
 Each executor imports those modules for itself, so a crash, a new worker or a new leg imports them again. The
 first fingerprint of each file is its *pin*, and stays in the analysis' watermark. A step fails if an executor
 whose import has read other contents took part in it. All sets here are packed as in `restarts.reads`.
+
+Workers may differ in an environment variable for a good reason, and steps may write to a file that an import
+has opened for that. So such a read fails no step. The first value after it has varied says so.
 """
 
 from collections.abc import Iterable
@@ -13,21 +16,47 @@ from tailrace.protocol.control.job_records import JobVersion
 from tailrace.protocol.control.placement import JobEntry, Pipeline, Placement
 from tailrace.protocol.control.run_state import RunState
 from tailrace.protocol.restarts import reads
-from tailrace.protocol.restarts.reads import Subject
+from tailrace.protocol.restarts.reads import DATA, Subject
 from tailrace.protocol.state.legs import Leg
+
+_MAY_VARY = "variable", "writable"
 
 
 @lru_cache(64)
 def merged(first: bytes, later: bytes) -> bytes:
-    """Adds the reads that have no pin yet."""
-    return reads.pack(reads.unpack(later) | reads.unpack(first)) if first and later else first or later
+    """Adds the reads that have no pin yet. One that may vary, and does, becomes DATA."""
+    if not (first and later):
+        return first or later
+    varied = {read: DATA for read in _differing(first, later) if read.kind in _MAY_VARY}
+    return reads.pack(reads.unpack(later) | reads.unpack(first) | varied)
+
+
+@lru_cache(64)
+def after_step(pins: bytes, imports: bytes, has_value: bool) -> tuple[bytes, str]:
+    """The pins after a step, and its value's remark. A step without a value leaves that to the next."""
+    before, after = reads.unpack(pins), merged(pins, imports)
+    if not has_value:
+        first_seen = {read: found for read, found in reads.unpack(imports).items() if found != DATA}
+        return reads.pack(first_seen | before), ""
+    varied = [str(read) for read, found in reads.unpack(after).items() if found == DATA != before.get(read)]
+    if not varied:
+        return after, ""
+    named = " and ".join(varied[:3]) + " and more" * (len(varied) > 3)
+    return after, (
+        f"a module that the workers import reads {named}, which has changed or differs between workers, "
+        "so the values may rest on either version"
+    )
 
 
 @lru_cache(64)
 def conflicts(pins: bytes, imports: bytes) -> tuple[Subject, ...]:
     """What the imports have read with other contents than the pinned ones."""
+    return tuple(read for read in _differing(pins, imports) if read.kind not in _MAY_VARY)
+
+
+def _differing(pins: bytes, imports: bytes) -> list[Subject]:
     pinned = reads.unpack(pins)
-    return tuple(read for read, found in reads.unpack(imports).items() if pinned.get(read, found) != found)
+    return [read for read, found in reads.unpack(imports).items() if pinned.get(read, found) != found]
 
 
 def refusal(pins: bytes, imports: bytes) -> str:

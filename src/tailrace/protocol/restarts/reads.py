@@ -25,11 +25,26 @@ WHOLE = "+"
 """In a large file's fingerprint, this stands between the digests of a sample and of all its contents."""
 
 Kind: TypeAlias = Literal[
-    "file", "files", "module", "link", "presence", "size", "mtime", "ctime", "listing", "entries", "variable"
+    "file",
+    "files",
+    "module",
+    "link",
+    "presence",
+    "size",
+    "mtime",
+    "ctime",
+    "listing",
+    "entries",
+    "variable",
+    "writable",
 ]
-"""A listing leaves out the names with a leading dot, as a shell does, and entries do not."""
+"""A listing leaves out the names with a leading dot, as a shell does, and entries do not.
+
+A writable is the contents of a file that an import has opened for writing too. No state holds one.
+"""
 _WORDS = {
     "file": "the file",
+    "writable": "the file",
     "files": "one of the files",
     "module": "the module",
     "link": "the symbolic link",

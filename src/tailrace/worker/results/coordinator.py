@@ -227,7 +227,9 @@ class Coordinator:
             waiting.pop(step, None)
         watermark = self._noting_checkpoints(replace(self._written, step=step), step)
         if imports:
-            watermark = replace(watermark, imports=import_pins.merged(pins, ended.imports))
+            pins, varied = import_pins.after_step(pins, ended.imports, ended.status == "ok")
+            watermark = replace(watermark, imports=pins)
+            reason = "; ".join(filter(None, [reason, varied]))
         if ended.copies:
             known = self._known_copies(cursor, ended.copies)
             copies = fresh_copies.after_step(known, ended.copies, self._pipeline.forfeited)
