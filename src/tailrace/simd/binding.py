@@ -133,7 +133,7 @@ def bind(
     return _bind(program, tuple(layouts), order and tuple(order), outputs and tuple(outputs), interpreted)
 
 
-def instructions(program: KernelProgram, dtypes: Sequence[np.dtype[Any]]) -> int:
+def count_instructions(program: KernelProgram, dtypes: Sequence[np.dtype[Any]]) -> int:
     """How many loops the interpreter runs over each element, given the operands' types."""
     if (output := program.outputs[0]).kind == "variance":
         program, dtypes = _distances(program), [*dtypes, np.dtype(output.dtype)]

@@ -43,7 +43,7 @@ class _Operation(NamedTuple):
 @lru_cache(256)
 def translate(program: KernelProgram, dtypes: tuple[Dtype, ...]) -> Bytecode:
     """Takes the types of the operands. Raises `NoInstruction` for a program that only a worker can run."""
-    code = _Writer()
+    code = _BytecodeWriter()
     values = {n: code.operand(f"operand {n}", dtype) for n, dtype in enumerate(dtypes)}
     for slot, (function, dtype, arguments) in enumerate(program.steps, program.operands):
         values[slot] = code.apply(function, np.dtype(dtype), *[values[n] for n in arguments])
@@ -57,7 +57,7 @@ def translate(program: KernelProgram, dtypes: tuple[Dtype, ...]) -> Bytecode:
     return _with_registers(code, endings, len(dtypes))
 
 
-def _with_registers(code: "_Writer", endings: Sequence[_Operation], operands: int) -> Bytecode:
+def _with_registers(code: "_BytecodeWriter", endings: Sequence[_Operation], operands: int) -> Bytecode:
     """Drops the operations that nothing needs, and gives each value a register until its last use."""
     last_uses = {name: "the end" for ending in endings for name in ending.arguments}
     for operation, name in reversed(code.names.items()):
@@ -83,7 +83,7 @@ def _loop(function: str, dtype: str) -> int:
     return address
 
 
-class _Writer(Code):
+class _BytecodeWriter(Code):
     """Its values are names, each of an operand, a constant or an operation."""
 
     def __init__(self) -> None:

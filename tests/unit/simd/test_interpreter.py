@@ -95,4 +95,4 @@ def test_a_function_that_it_lacks_is_named(function):
     count, _ = FUNCTIONS[function]
     program = KernelProgram(1, (Step(function, "float64", (0,) * count),), (Output("sum", (1,), "float64"),))
     with pytest.raises(bytecode.NoInstruction, match=function):
-        binding.instructions(program, [np.dtype("float64")])
+        binding.count_instructions(program, [np.dtype("float64")])

@@ -21,7 +21,7 @@ from tailrace.bridge.arrays.blocks import (
     is_fortrans,
 )
 from tailrace.bridge.arrays.devices import Wanted, WithDevices
-from tailrace.bridge.arrays.summands import Place, Summands
+from tailrace.bridge.arrays.summands import CopiedBox, Summands
 from tailrace.bridge.arrays.sums import Elements, GetStatics, PlacedSum, SumKernel
 from tailrace.bridge.particles.cutting import ParticleCut
 from tailrace.protocol.arrays import boxes, index_lists
@@ -36,7 +36,7 @@ from tailrace.protocol.wire.tiles import ALIGN_BYTES, Clause, Tile
 from tailrace.simd import _native
 
 Orders: TypeAlias = dict[int, bool]
-"""By a part's offset in the piece, or the key of a `Place` aside: whether it lies there in Fortran order."""
+"""By a part's offset in the piece, or by the key of a copy aside: whether it lies in Fortran order."""
 NOTHING_ASIDE = memoryview(bytearray())
 
 
@@ -124,7 +124,7 @@ class Cut:
         self.takes_views = not (self.particles or self._sums or any(read.lists for read in reads))
         """Whether `work` is all that a step needs, and that needs only the forms of the arrays."""
         self._copies: list[_Copy] = []
-        self._derived: list[tuple[_Move, Place, str]] = []
+        self._derived: list[tuple[_Move, CopiedBox, str]] = []
         """The parts that are cut from a copy aside, which has this type. So `put` copies no element twice."""
         self.summands = self._plan_copies(moves, all_blocks(declared) if self._sums else {})
         self.aside_bytes = self.summands.size_bytes
@@ -276,7 +276,7 @@ class Cut:
     def _plan_copies(self, moves: list[_Move], blocks: Mapping[BlockKey, Block]) -> Summands:
         """Decides what `put` copies into the piece, and what it copies aside."""
         plain = (
-            Place(move.block, move.in_c.box, move.offset, False)
+            CopiedBox(move.block, move.in_c.box, move.offset, False)
             for move in (moves if self._sums else ())
             if not (move.in_c.summary or move.in_c.narrowed or move.in_c.lists)
         )

@@ -17,7 +17,7 @@ from tailrace.protocol.arrays.declaration import Block
 from tailrace.protocol.wire.tiles import ALIGN_BYTES
 
 
-class Place(NamedTuple):
+class CopiedBox(NamedTuple):
     """A box of a block, and where its copy starts."""
 
     block: BlockKey
@@ -35,19 +35,19 @@ class Summands:
     def __init__(
         self,
         wanted: Iterable[tuple[BlockKey, Box]],
-        in_piece: Iterable[Place],
+        in_piece: Iterable[CopiedBox],
         blocks: Mapping[BlockKey, Block],
     ) -> None:
         """`in_piece` has the parts that are plain elements."""
-        by_block, sent = defaultdict[BlockKey, set[Box]](set), defaultdict[BlockKey, list[Place]](list)
+        by_block, sent = defaultdict[BlockKey, set[Box]](set), defaultdict[BlockKey, list[CopiedBox]](list)
         for key, box in wanted:
             by_block[key].add(box)
         for place in in_piece:
             sent[place.block].append(place)
-        self.places: dict[tuple[BlockKey, Box], Place] = {}
+        self.places: dict[tuple[BlockKey, Box], CopiedBox] = {}
         """For each wanted box: the copy that holds it."""
-        self.aside: list[Place] = []
-        self._aside_by_block: dict[BlockKey, list[Place]] = {}
+        self.aside: list[CopiedBox] = []
+        self._aside_by_block: dict[BlockKey, list[CopiedBox]] = {}
         self.size_bytes = 0
         """The room that the copies aside take, with padding."""
         self.nbytes = self.most_bytes = 0
@@ -60,18 +60,18 @@ class Summands:
             self.size_bytes += -self.size_bytes % ALIGN_BYTES
             held = sent[key]
             for box in _fewest([box for box in sorted(own) if _holding(box, held) is None]):
-                self.aside.append(Place(key, box, self.size_bytes, True))
+                self.aside.append(CopiedBox(key, box, self.size_bytes, True))
                 self._aside_by_block.setdefault(key, []).append(self.aside[-1])
                 self.size_bytes += item_bytes * boxes.size(box)
             held = [*held, *self._aside_by_block.get(key, ())]
             self.places |= {(key, box): found for box in own if (found := _holding(box, held))}
 
-    def aside_with(self, block: BlockKey, box: Box) -> Place | None:
+    def aside_with(self, block: BlockKey, box: Box) -> CopiedBox | None:
         """The copy aside that holds all of the box, if there is one."""
         return _holding(box, self._aside_by_block.get(block, ()))
 
 
-def _holding(box: Box, places: Iterable[Place]) -> Place | None:
+def _holding(box: Box, places: Iterable[CopiedBox]) -> CopiedBox | None:
     return next((place for place in places if boxes.intersect(box, place.box) == box), None)
 
 

@@ -9,6 +9,8 @@ import numpy as np
 
 from tailrace.executor.kernels.reducers import Array, Reducer, Variance
 from tailrace.simd import binding, programs
+from tailrace.simd.binding import count_instructions as count_instructions
+from tailrace.simd.bytecode import NoInstruction as NoInstruction
 from tailrace.simd.programs import KernelProgram as KernelProgram
 from tailrace.simd.programs import Output
 

@@ -12,7 +12,7 @@ import numpy as np
 from msgspec import msgpack
 
 from tailrace.executor.kernels import summaries
-from tailrace.executor.kernels.chains import KernelProgram, readable
+from tailrace.executor.kernels.chains import KernelProgram, NoInstruction, count_instructions, readable
 from tailrace.graph.ir.expressions import Elementwise, Expression, Selection
 from tailrace.graph.templates.blocks import Blocks
 from tailrace.graph.templates.groups import Tasks
@@ -23,7 +23,6 @@ from tailrace.protocol.arrays.declaration import Layout
 from tailrace.protocol.arrays.integers import Integers
 from tailrace.protocol.arrays.sums import BROADCAST, Operand, OperandOfSum, PackedConstant, SumSpec
 from tailrace.protocol.wire import sum_costs
-from tailrace.simd import binding, bytecode
 
 MOST_CONSTANT_BYTES = 512 << 10
 """Each rank is sent a pipeline's constants whole, so these are limited."""
@@ -158,8 +157,8 @@ def _spec(
         raise _Declined("its partial results are not much smaller than the elements")
     typical = int(sizes.argsort()[len(sizes) // 2])
     try:
-        instructions = binding.instructions(program, dtypes)
-    except bytecode.NoInstruction as lacking:
+        instructions = count_instructions(program, dtypes)
+    except NoInstruction as lacking:
         raise _Declined(f"a rank has no loop for {lacking}") from None
     work, start = sum_costs.percents(
         instructions, int(sizes[typical]), element_bytes, int(partial_bytes[typical])
