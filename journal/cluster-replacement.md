@@ -64,6 +64,8 @@ If the new cluster is lost too before a rank has caught up, the rest of those st
 
 ## Both holders of a state are dead
 
+The step that was lost here [no longer is](bugs/8407-a-lost-state-is-found-out-by-losing-a-step.md).
+
 In 0.7.0 the analysis started afresh beside a good checkpoint. Now its coordinator writes the lost step with the state version `RECALLING`, and writes nothing more. A helper process lists the directory, and the next epoch gives the pipeline the last saved state of its line as an origin, exactly as at a restart. The admitted steps wait, so only one is lost.
 
 | Other design | Why not |

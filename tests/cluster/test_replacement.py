@@ -331,6 +331,8 @@ def test_a_state_whose_holders_are_both_killed_goes_on_from_its_last_save(stack,
             if "files" in lost:
                 for folder in (kept / "states").glob("step-*"):
                     shutil.rmtree(folder)
+            # The state must be ahead of its last save, or it would go on without any gap.
+            eventually(lambda: max(simulation.steps("accepted")) > last_save(kept) + CHECKPOINT_EVERY)
             send(signal.SIGSTOP, pids)
             send(signal.SIGKILL, pids)
             saved, killed_at = last_save(kept), len(simulation.receipts)

@@ -321,7 +321,10 @@ class Scheduler(Machine):
                 self._broadcast.answer(worker.link, pull)
             case campaign_messages.Compiled() as compiled, _:
                 self._supervisor.note_compiled(compiled, payload, name, self.placement.epoch)
-            case campaign_messages.Recalled() as recalled, Running() as running:
+            case campaign_messages.Recalled() as recalled, Running() as running if any(
+                member.id == name
+                for member in self.placement.members  # Any other is in an earlier epoch.
+            ):
                 self._supervisor.origins.recalled[recalled.pipeline] = recalled
                 self._plan_seal(running)
             case campaign_messages.Unreadable(pipeline, error), Running():

@@ -196,6 +196,10 @@ class Pipelines:
             has_news |= coordinator.standing != before
         return has_news
 
+    def recalling(self) -> list[int]:
+        """The pipelines that are coordinated here, and wait for a saved state."""
+        return [pipeline for pipeline, coordinator in self.coordinators.items() if coordinator.is_recalling]
+
     def follow_run_state(self) -> None:
         for driver in self.drivers.values():
             driver.follow_run_state()

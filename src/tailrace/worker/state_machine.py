@@ -331,7 +331,7 @@ class Store(Machine):
     def _review(self) -> None:
         self._replicas.announce_more()
         if self.running:
-            self._helpers.advance(self._scheduler_link.link)
+            self._helpers.advance(self._scheduler_link.link, self.pipelines.recalling())
             self.pipelines.carry_states()
         self.pipelines.commit(self.pipelines.coordinators)
         self._needs_review, self._stirred = False, set()

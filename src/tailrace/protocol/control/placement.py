@@ -54,8 +54,8 @@ FORFEIT = -1
 """The state version of an analysis whose state must not be built on. No worker holds it."""
 RESUMED = -2
 """The state version of an analysis that goes on from `RestoreSource.origin`, until a step changes it."""
-RECALLING = -3
-"""The state version of an analysis whose state is lost. It waits for an epoch to give it a saved one."""
+NO_COPY_LEFT = "starts afresh, since no copy was left of its state"
+"""The `Watermark.remark` of an analysis whose state is lost, and has no saved one to go on from."""
 
 
 class Checkpoint(NamedTuple):

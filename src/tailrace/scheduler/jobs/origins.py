@@ -11,7 +11,7 @@ from msgspec.structs import replace
 from tailrace.protocol.control import job_records
 from tailrace.protocol.control.job_records import JobVersion
 from tailrace.protocol.control.jobs import AnalysisSpec, JobSpec
-from tailrace.protocol.control.placement import RECALLING, RESUMED, JobEntry, Pipeline, Watermark
+from tailrace.protocol.control.placement import NO_COPY_LEFT, RESUMED, JobEntry, Pipeline, Watermark
 from tailrace.protocol.state import lineage, parents, snapshots
 from tailrace.protocol.state.coverage import Coverage
 from tailrace.protocol.state.legs import Leg
@@ -22,6 +22,7 @@ from tailrace.protocol.state.snapshots import (
     RestoreSource,
     Segment,
     Snapshot,
+    Times,
 )
 from tailrace.protocol.wire import documents
 from tailrace.protocol.wire.campaign_messages import Recalled
@@ -118,7 +119,7 @@ class Origins:
         for job in list(self._registry.unfinished()) if recalled else ():
             pipelines = [
                 self._fallen_back(job, pipeline, recalled[pipeline.id])
-                if pipeline.id in recalled and self._histories.watermark(pipeline).state_version == RECALLING
+                if pipeline.id in recalled
                 else pipeline
                 for pipeline in job.pipelines
             ]
@@ -132,23 +133,20 @@ class Origins:
         segments = snapshots.up_to(lineage.merged_segments(recalled.saved, known), job.run)
         saved = (state for state in recalled.saved.snapshots if state.line == pipeline.past.line)
         history = History(
-            segments, [replace(state, held=False) for state in saved if state.step < watermark.step]
+            segments, [replace(state, held=False) for state in saved if state.step <= watermark.step]
         )
         analysis, past = self._analysis(job, pipeline), None
         if segments:
             past = restore_sources.restore_source_of(pipeline.id, analysis, history, None, watermark.step)
+        watermark = replace(watermark, since=None, times=Times(), coverage=Coverage())
         if past and past.origin:
             # A checkpoint that was the earlier origin must not pass for the new one.
             checkpoints = tuple(mark for mark in watermark.checkpoints if mark.state_version != RESUMED)
-            watermark = replace(
-                watermark, state_version=RESUMED, remark="", coverage=Coverage(), checkpoints=checkpoints
-            )
+            watermark = replace(watermark, state_version=RESUMED, remark="", checkpoints=checkpoints)
             pipeline = replace(pipeline, past=past)
         else:
-            remark = watermark.remark + (
-                recalled.error and f", and its directory cannot be read: {recalled.error}"
-            )
-            watermark = replace(watermark, state_version=None, remark=remark, coverage=Coverage())
+            cause = recalled.error and f", and its directory cannot be read: {recalled.error}"
+            watermark = replace(watermark, state_version=None, remark=NO_COPY_LEFT + cause)
         self._registry.admission.put_watermark(pipeline.id, watermark)
         return replace(pipeline, resume=watermark)
 

@@ -4,7 +4,7 @@ Nothing here has to be remembered across a fault. The recipes to compile and the
 the placement and the run state, and an analyst whose save was disturbed asks again.
 """
 
-from collections.abc import Callable, Hashable, Iterator, Mapping
+from collections.abc import Callable, Hashable, Iterable, Iterator, Mapping
 from dataclasses import KW_ONLY, dataclass, field
 from itertools import chain
 from typing import TypeAlias
@@ -12,8 +12,8 @@ from typing import TypeAlias
 from msgspec.structs import replace
 
 from tailrace.protocol.control import memory
-from tailrace.protocol.control.jobs import COORDINATOR, FOREVER
-from tailrace.protocol.control.placement import RECALLING, RESUMED, JobEntry, Placement
+from tailrace.protocol.control.jobs import FOREVER
+from tailrace.protocol.control.placement import RESUMED, JobEntry, Placement
 from tailrace.protocol.control.run_state import RunState
 from tailrace.protocol.restarts import changes
 from tailrace.protocol.state.snapshots import RestoreSource, Snapshot
@@ -133,12 +133,12 @@ class HelperManager:
             return past.can_read_ahead and self.is_resuming(pipeline) and not (helper and helper.outcome)
         return past is not None and self.is_resuming(pipeline)
 
-    def advance(self, scheduler: Link | None) -> None:
+    def advance(self, scheduler: Link | None, recalling: Iterable[int]) -> None:
         """Starts and ends helper processes to match the placement, and reports their outcomes.
 
-        Call it only while the epoch runs.
+        Call it only while the epoch runs. `recalling` has the pipelines whose saved states are to be listed.
         """
-        orders = dict(self._compilations()) | dict(self._resumptions()) | dict(self._recalls())
+        orders = dict(self._compilations()) | dict(self._resumptions()) | dict(self._recalls(recalling))
         for attempt, save in list(self._saves.items()):
             if self._machine.ticks - save.asked_at > ABANDONED_SAVE_TICKS:
                 self._end(self._saves.pop(attempt))
@@ -427,17 +427,11 @@ class HelperManager:
             elif run_state.complete or run_state.awaits_workers:  # As in `_resumptions`.
                 yield (version.id, placement.run, placement.epoch, run_state.complete), order
 
-    def _recalls(self) -> Iterator[tuple[Hashable, cm.Recall]]:
-        """Yields an order for each pipeline that this worker coordinates, and that has lost its state."""
-        view = self._view
-        for number, cursor in view.run_state.cursors.items():
-            if cursor.watermark.state_version == RECALLING and (analysis := view.analyses.get(number)):
-                pipeline = analysis.pipeline
-                if view.primary(COORDINATOR, pipeline) == view.me:
-                    order = cm.Recall(
-                        -analysis.static_step, number, pipeline.name, view.directory_of(pipeline)
-                    )
-                    yield (number, cursor.watermark.step), order
+    def _recalls(self, recalling: Iterable[int]) -> Iterator[tuple[Hashable, cm.Recall]]:
+        for analysis in filter(None, map(self._view.analyses.get, recalling)):
+            pipeline = analysis.pipeline
+            directory = self._view.directory_of(pipeline)
+            yield pipeline.id, cm.Recall(-analysis.static_step, pipeline.id, pipeline.name, directory)
 
     def _resumptions(self) -> Iterator[tuple[Hashable, cm.Resume]]:
         """Yields an order for each pipeline that has to resume from an earlier state.

@@ -13,7 +13,7 @@ from typing import NamedTuple
 
 from tailrace.protocol.control import clocks, memory
 from tailrace.protocol.control.jobs import COORDINATOR, LENDER_ENDED, ResultStatus, Timestamp
-from tailrace.protocol.control.placement import PEEK_PRIORITY, RECALLING, Watermark
+from tailrace.protocol.control.placement import PEEK_PRIORITY, Watermark
 from tailrace.protocol.control.run_state import RunState
 from tailrace.protocol.control.steering import Numbers
 from tailrace.protocol.state.fresh_copies import Copies
@@ -367,7 +367,6 @@ class TaskDriver:
         if (
             due is not None
             and due != self._carried
-            and self._starts_from.state_version != RECALLING
             and not self._helpers.is_resuming(self.state_pipeline)
             and due < run_state.schedule.reached
             and not all(map(self._replicas.is_coming, self._states(due)))

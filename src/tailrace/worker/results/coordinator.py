@@ -17,7 +17,7 @@ from tailrace.protocol.control import clocks
 from tailrace.protocol.control.jobs import COORDINATOR, ResultStatus
 from tailrace.protocol.control.placement import (
     FORFEIT,
-    RECALLING,
+    NO_COPY_LEFT,
     RESUMED,
     Checkpoint,
     Placement,
@@ -41,7 +41,6 @@ from tailrace.worker.results.log import ITEM_BYTES
 from tailrace.worker.results.store import ResultStore
 from tailrace.worker.view import Analysis, View
 
-AFTER_LOSS = "starts afresh, since no copy was left of its state"
 MOST_TURNS = 16
 """A watermark lists no more than these, since every record carries it."""
 
@@ -61,6 +60,14 @@ def _noting_failure(watermark: Watermark, step: int) -> Watermark:
     return replace(
         watermark, coverage=coverage.with_failed([step]) if has_failed else coverage._replace(failed=())
     )
+
+
+def _noting_gap(watermark: Watermark, step: int, stride: int) -> Watermark:
+    """Has later values name a step that the state lacks, and whose own result may not say so."""
+    coverage = watermark.coverage
+    if coverage.has_gap_from(step - stride):
+        return replace(watermark, coverage=coverage.with_last_gap_up_to(step))
+    return replace(watermark, coverage=coverage.without(range(step, step + 1)))
 
 
 class Coordinator:
@@ -94,6 +101,8 @@ class Coordinator:
         """The placement by which it last judged its first copies of the analyst's functions."""
         self._held_up_at: int | None = None
         """The tick since which the next result has been waiting for a recorder."""
+        self._awaits_saved_state = False
+        """Whether its state is lost. It then writes no record, until the next epoch brings a saved state."""
 
     def receive(self, message: m.StepEnded, payload: Payload) -> None:
         if message.step < self._written.step:
@@ -113,6 +122,13 @@ class Coordinator:
         """Whether its job is cancelled, and every record that it has written is committed."""
         is_committed = self.committed is None or self.committed.step >= self._written.step
         return self._pipeline.id not in self._view.analyses and is_committed
+
+    @property
+    def is_recalling(self) -> bool:
+        """Whether it awaits a saved state, and the scheduler knows at which step."""
+        if not self._awaits_saved_state:
+            return False
+        return self._view.run_state.watermark_of(self._pipeline).step == self._written.step
 
     @property
     def is_held_up(self) -> bool:
@@ -167,7 +183,7 @@ class Coordinator:
         schedule, end = run_state.schedule, run_state.end_of(self._pipeline)
         if watermark.step >= end or self._pipeline.silent_coordinators or self._view.is_tentative:
             return False
-        if watermark.state_version == RECALLING:
+        if self._awaits_saved_state:
             return False
         asked = self._pipeline.steps.between(watermark.step, end)
         if not asked:
@@ -213,11 +229,14 @@ class Coordinator:
             ended, payload = m.StepEnded(self._pipeline.id, step, "failed", self.error), b""
         elif step in self._losses:
             ended, payload = self._losses[step], b""
+            if ended.restart and self._may_recall(step):
+                self._awaits_saved_state = True
+                return False
             # Coordinators that are gone may have published a value for it, which must not turn into `lost`.
             run_state, forfeited = self._run_state, self._pipeline.forfeited
             unsure_before = max(min(forfeited, run_state.rerouted), run_state.schedule.unknown_before)
             unsure = forfeited > 0 and step < unsure_before
-            state_version = self._version_after_loss() if ended.restart and not unsure else state_version
+            state_version = None if ended.restart and not unsure else state_version
         else:
             return False
         capture_index, reason = self._index_capture(ended)
@@ -250,6 +269,8 @@ class Coordinator:
             watermark = replace(watermark, remark=joined_remarks(watermark.remark, side_states.NO_PLACE))
         if watermark.state_version is not None:
             watermark = _noting_failure(watermark, step)
+        if unsure and self._has_scans and state_version not in (None, FORFEIT):
+            watermark = _noting_gap(watermark, step, self._pipeline.steps.stride)
         if self._past and state_version == step:
             watermark = _with_reads(watermark, self._past, ended.reads)
         if ended.status == "ok":
@@ -263,10 +284,16 @@ class Coordinator:
         self._services.tell(self._view.me, m.NextState(self._pipeline.id, self._written), b"")
         return True
 
-    def _version_after_loss(self) -> int | None:
-        """A state that is lost before its first step may be a damaged file, which is not tried again."""
-        may_recall = self._has_scans and self._past and self._written.state_version != RESUMED
-        return RECALLING if may_recall and self._view.directory_of(self._pipeline) else None
+    def _may_recall(self, step: int) -> bool:
+        """Whether a saved state could take the place of the lost one. A damaged file is not tried again.
+
+        The steps that an earlier scheduler may have decided pass first, since it may have had those saved.
+        """
+        past = self._past
+        if past is None or step < self._run_state.schedule.unknown_before:
+            return False
+        is_from_file = self._written.state_version == RESUMED and past.origin and not past.origin.held
+        return bool(self._view.directory_of(self._pipeline)) and not is_from_file
 
     def _known_copies(self, cursor: Cursor, behind_step: fresh_copies.Copies) -> fresh_copies.Copies:
         """Those before the step. An earlier job may still be at work, so a doubt is weighed again."""
@@ -343,8 +370,8 @@ class Coordinator:
         if not self._has_scans or state_version == watermark.state_version:
             return replace(watermark, state_version=state_version)
         watermark = replace(watermark, state_version=state_version)
-        if state_version in (None, RECALLING):
-            return replace(watermark, since=None, remark=AFTER_LOSS, times=Times(), coverage=Coverage())
+        if state_version is None:
+            return replace(watermark, since=None, remark=NO_COPY_LEFT, times=Times(), coverage=Coverage())
         time = time if time is not None and isfinite(time) else None
         if watermark.since is None:
             return replace(watermark, since=state_version, times=Times(time, time))
@@ -384,7 +411,7 @@ class Coordinator:
         """
         places = self._view.pipelines[self._pipeline.id].checkpoint_places
         state_version, noted = watermark.state_version, watermark.checkpoints
-        if not places or state_version is None or state_version in (FORFEIT, RECALLING):
+        if not places or state_version is None or state_version == FORFEIT:
             return watermark
         first = max(state_version, noted[-1].step if noted else 0)
         named = self._timestamps[step].checkpoints if step in self._timestamps else ()

@@ -1,0 +1,85 @@
+"""Every worker is lost while the scheduler lives on. The states are recalled, and that costs no step."""
+
+import pytest
+
+from tailrace.campaign import files
+from tailrace.protocol.wire import messages as m
+from tailrace.protocol.wire.campaign_messages import Recalled
+from tests.simulated.recovery.kept import Kept
+from tests.simulated.scenario import LONG_S
+from tests.simulated.users import Operator
+
+
+@pytest.mark.parametrize("unsaved", [0, 3])
+def test_the_first_step_of_the_next_workers_goes_into_the_saved_state(tmp_path, unsaved):
+    story = Kept(tmp_path)
+    story.put_until(8 + unsaved)
+    for node in story.old:
+        story.world.kill(node)
+    story.replace_workers()
+    assert story.world.run(LONG_S, story.cluster.is_repaired)
+    story.put_until(20)
+    story.check(8 + unsaved, lacking=range(8, 8 + unsaved))
+
+
+@pytest.mark.parametrize("unsaved", [0, 3])
+@pytest.mark.parametrize("loss", ["killed", "given up"])
+def test_the_steps_that_only_the_ranks_held_are_analysed(tmp_path, loss, unsaved):
+    story = Kept(tmp_path)
+    story.put_until(8 + unsaved)
+    for node in story.old:
+        story.world.kill(node, silently=loss == "given up")
+    story.put_until(11 + unsaved)
+    story.replace_workers()
+    story.world.run(20)
+    for node in story.old if loss == "given up" else ():
+        story.world.start(f"operator of {node}", Operator(story.world, m.GiveUp(node.machine.member.name)))
+    assert story.world.run(LONG_S, story.cluster.is_repaired)
+    story.world.run(5)
+    story.put_until(20)
+    story.check(8 + unsaved, lacking=range(8, 8 + unsaved))
+
+
+def test_a_restart_whose_state_died_with_the_workers_goes_on_from_the_last_save(tmp_path):
+    story = Kept(tmp_path)
+    story.put_until(13)
+    for node in [*story.old, *story.run.nodes]:
+        story.world.kill(node)
+    story.replace_workers()
+    story.begin("second", 12)
+    story.put_until(20)
+    story.check(12, lacking=range(8, 12))
+
+
+def test_a_step_that_died_with_the_workers_is_named_by_the_values_after_it(tmp_path):
+    """The lost workers may have published it, so no result of its own says that the state lacks it."""
+    story = Kept(tmp_path)
+    story.world.hung = set(story.placement.pipelines())
+    story.put_until(10)
+    for node in story.run.nodes:
+        node.machine.outbox.awaited = 9
+        node.machine.prepare_for_pause()
+    assert story.world.run(LONG_S, lambda: not any(node.machine.outbox.held() for node in story.run.nodes))
+    for node in story.old:
+        story.world.kill(node)
+    story.world.hung = set()
+    story.replace_workers()
+    assert story.world.run(LONG_S, story.cluster.is_repaired)
+    story.world.run(5)
+    story.put_until(20)
+    story.check(10, lacking=range(8, 10))
+
+
+def test_a_worker_that_returns_from_an_earlier_epoch_recalls_nothing(tmp_path):
+    story = Kept(tmp_path)
+    story.put_until(11)
+    scheduler = story.cluster.scheduler.machine
+    story.cluster.add_worker()
+    outsider = story.cluster.workers[-1].name
+    assert story.world.run(LONG_S, lambda: scheduler.membership.find(outsider))
+    assert outsider not in [member.id for member in story.placement.members]
+    recalled = Recalled(story.placement.jobs[-1].by_name()["total"].id, files.read_history(tmp_path))
+    scheduler.deliver(scheduler.membership.find(outsider).link, recalled, b"")
+    assert story.world.run(LONG_S, story.cluster.is_repaired)
+    story.put_until(16)
+    story.check(0, lacking=())
