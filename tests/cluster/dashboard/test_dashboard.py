@@ -20,6 +20,7 @@ from playwright.sync_api import expect
 from prometheus_client.parser import text_string_to_metric_families
 
 import tailrace
+from tailrace.cli.dashboard import _served
 from tailrace.dashboard.monitor import Monitor
 from tailrace.dashboard.server import STATIC, link, viewing_token
 from tailrace.net import contact
@@ -442,6 +443,14 @@ def test_only_a_terminal_gets_the_viewing_token_and_it_opens_only_the_dashboard(
     monkeypatch.setenv("TAILRACE_TOKEN", token)
     with pytest.raises(tailrace.ClusterError, match="token"):
         tailrace.Client(live.cluster.scheduler.address, timeout=0.1)
+
+
+def test_the_token_file_follows_a_new_token():
+    tokens = ["old"]
+    with _served(SimpleNamespace(), lambda: tokens[-1], "127.0.0.1", 0) as (_, file):
+        assert file.read_text().strip() == viewing_token("old")
+        tokens.append("new")
+        eventually(lambda: file.read_text().strip() == viewing_token("new"))
 
 
 def test_the_page_is_served_from_an_install_of_links(live, tmp_path):

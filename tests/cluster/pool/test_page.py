@@ -82,6 +82,7 @@ def test_a_restarted_member_keeps_its_past_and_its_firing(tmp_path):
             expect(hover(page.locator("#overlay"), 0.05, 0.05)).to_have_text("a\nstep = 0\n100")
             row(page, "a").click()
             expect(card(page, "u").locator(".when")).to_contain_text("step 6")
+            expect(page.locator("#run")).to_contain_text("a · run of")
             expect(page.locator("body")).not_to_contain_text("None has fired")
 
 

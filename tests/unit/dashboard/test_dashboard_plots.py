@@ -152,6 +152,15 @@ def test_an_alert_is_marked_only_where_its_place_is_certain(origin, grids, index
     assert [(mark.x, mark.y) for mark in image.marks] == marks
 
 
+@pytest.mark.parametrize(("depth", "marks"), [(3, [(2, 1)]), (5, [])])
+def test_a_plane_has_a_mark_only_if_the_peak_lies_in_it(depth, marks):
+    grids, origin = frozenset([(4, 5, 6)]), ((0, 0, 4, 1), (1, 0, 5, 1), (2, 0, 6, 1))
+    field = past(np.zeros((4, 5, 6)), Legend(origin=origin, grids=grids))
+    alert = past(Alert(True, 1, 9.0, (1, 2, depth), (True,) * 3), Legend(grids=grids))
+    (image,) = (plot for plot in compose(field, Viewpoint(), [alert]).plots if getattr(plot, "plane", None))
+    assert [(mark.x, mark.y) for mark in image.marks] == marks
+
+
 @pytest.mark.parametrize(
     ("coords", "x", "values"),
     [

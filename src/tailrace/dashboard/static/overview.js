@@ -38,7 +38,8 @@ export function showFlow({ status, counts, verdicts, skip_reason }) {
   const size = (array) => (array.dtype === "particles" ? "(particles)" : array.shape.join("×"));
   const arrays = run?.arrays.map((array) => `${array.name} ${size(array)}`).join(", ");
   const from = run?.first_step ? ` from step ${run.first_step}` : "";
-  write(byId("run"), run ? `run of ${clock(run.started)}${from} · ${counted(run.ranks, "rank")} · ${arrays}` : "");
+  const name = run?.simulation ? `${run.simulation} · ` : "";
+  write(byId("run"), run ? `${name}run of ${clock(run.started)}${from} · ${counted(run.ranks, "rank")} · ${arrays}` : "");
   byId("run").title = run ? `run ${run.id}` : "";
   ["step", "accepted", "skipped"].forEach((id, place) =>
     write(byId(id), counts[place] === null ? "none" : count(counts[place])),

@@ -76,7 +76,7 @@ def compose(panel: Panel, view: Viewpoint, alerts: Iterable[Panel]) -> Sheet:
 
 
 def _mark(picture: plots.Image, legend: Legend, watcher: Panel, alert: Alert) -> plots.Mark | None:
-    """None unless the alert's place is certain along both axes, and lies within the picture."""
+    """None unless the alert's place is certain along all axes, and lies within the picture and its plane."""
     # An index that lacks a reduced axis does not say which of the grid's axes its entries belong to.
     axes = max(map(len, legend.grids | watcher.legend.grids), default=0)
     has_all_axes = len(alert.index) == axes and all(alert.is_global)
@@ -95,4 +95,6 @@ def _mark(picture: plots.Image, legend: Legend, watcher: Panel, alert: Alert) ->
         return place if axis.values[0] - margin <= place <= axis.values[-1] + margin else None
 
     x, y = along(picture.x), along(picture.y)
-    return None if x is None or y is None else plots.Mark(watcher.analysis, x, y)
+    if x is None or y is None or None in map(along, picture.plane):
+        return None
+    return plots.Mark(watcher.analysis, x, y)
