@@ -21,3 +21,9 @@ After SIGTERM it saves whenever a state has moved. It leaves once no run is open
 ## Cost
 
 SIGTERM alone no longer ends a recorder during a run, and it says so. SIGINT does. Until it leaves, it writes every state that it has time for.
+
+## A crash that the new test found
+
+In 2 of about 70 runs the recorder had saved everything, and then died of SIGSEGV. The kernel's log gave an address in `PyThreadState_New`, with no interpreter, in a second thread.
+That fits uvloop's thread calling back after Python had ended, since the rows of skipped steps keep coming. The crash was not caught with a stack, so the thread is inferred.
+Every command now stops that loop as its last exit handler. The test is `test_a_command_stops_its_background_loop_before_python_ends` in `tests/cluster/cli/test_startup.py`.

@@ -1,5 +1,6 @@
 """The commands. Each imports only what it runs, so a worker starts quickly and without Dask."""
 
+import atexit
 import logging
 import os
 import signal
@@ -29,7 +30,13 @@ ADDRESS_OR_POOL = f"{ADDRESS} It may be a pool's folder too."
 
 
 def main() -> None:
+    atexit.register(_stop_background_loop)  # It runs after the handlers that the command registers.
     sys.exit(report_errors(partial(app, prog_name="tailrace", standalone_mode=False)))
+
+
+def _stop_background_loop() -> None:
+    if loops := sys.modules.get("tailrace.net.loops"):
+        loops.stop_background()
 
 
 def report_errors(command: Callable[[], int | None]) -> int:

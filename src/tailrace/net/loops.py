@@ -32,12 +32,21 @@ T = TypeVar("T")
 _INTERRUPT: ContextVar[Future[Any] | None] = ContextVar("interrupt", default=None)
 """In a thread of an `Interruptible`: it is done once `call` is to give up."""
 _starting = threading.Lock()
+_THREAD_NAME = "tailrace"
 
 
 def background() -> asyncio.AbstractEventLoop:
     """The loop that all bridges and clients of this process share."""
     with _starting:
         return _start(os.getpid())
+
+
+def stop_background() -> None:
+    """Ends that loop for good. Anything that wakes it after Python has ended crashes the process."""
+    for thread in threading.enumerate():
+        if thread.name == _THREAD_NAME:
+            background().call_soon_threadsafe(background().stop)
+            thread.join(1.0)
 
 
 def start(work: Coroutine[Any, Any, T]) -> Future[T]:
@@ -168,7 +177,7 @@ def _start(pid: int) -> asyncio.AbstractEventLoop:
             os.sched_setscheduler(0, os.SCHED_BATCH, os.sched_param(0))
         loop.run_forever()
 
-    threading.Thread(target=run, name="tailrace", daemon=True).start()
+    threading.Thread(target=run, name=_THREAD_NAME, daemon=True).start()
     return loop
 
 

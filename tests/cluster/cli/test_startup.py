@@ -286,3 +286,19 @@ def test_a_worker_imports_nothing_from_its_current_folder(path, tmp_path):
                 results = client.submit({"is_ordinary": is_ordinary}).results("is_ordinary", start=put(0) + 1)
                 put(0)
                 assert next(results).value
+
+
+def test_a_command_stops_its_background_loop_before_python_ends():
+    """A loop that woke any later would crash a recorder which had saved everything."""
+    script = """
+import atexit, sys
+from tailrace.cli import main
+from tailrace.net import loops
+
+loop = loops.background()
+atexit.register(lambda: print("running:", loop.is_running()))
+sys.argv[1:] = ["--version"]
+main()
+"""
+    ended = subprocess.run([sys.executable, "-c", script], capture_output=True, text=True, check=True)
+    assert ended.stdout.endswith("running: False\n")
