@@ -26,5 +26,5 @@ That run has no analysis until the command comes.
 
 Dropping the undone runs from the job's history, and serving on, was rejected on paper. The job still lists their results, and the recorder would have written them into the backup.
 
-The first version refused plain restarts. A worker reads the directory before it compiles, so its list may lack a run that the recorder has saved since.
+The first version refused plain restarts. A worker reads the directory before it compiles, so its list may lack a run that the recorder has saved since. Only the saves from before the run opened count now.
 `test_a_save_during_the_compile_does_not_make_the_directory_an_older_copy` forces that order.

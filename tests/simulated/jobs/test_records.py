@@ -112,6 +112,17 @@ def test_a_dict_takes_no_room_of_the_executors_of_a_job_that_is_compiled_for_a_l
         put(story, 1)
 
 
+def test_a_dict_takes_no_room_of_the_largest_task_of_a_job_that_is_compiled_for_a_leg():
+    task_bytes = 100 * memory.EXECUTOR_BASE_BYTES
+    with (
+        mock.patch.object(memory, "TASK_SHARE", 1.5 * task_bytes / MACHINE_BYTES),
+        mock.patch("tailrace.graph.compile.footprint._working_bytes", return_value=task_bytes),
+    ):
+        story = started(own_code, priority=1)
+        assert refusal_between_programs(story, own_code).endswith("Or cancel 'edge'.")
+        put(story, 1)
+
+
 def test_a_dict_takes_no_room_of_the_captures_of_a_job_that_is_compiled_for_a_leg():
     def waiting(arrays):
         return {"event": tailrace.capture(arrays["x"], when=arrays["x"].time == 100, after=30)}

@@ -106,6 +106,8 @@ class Reserved(NamedTuple):
     """For its executors, on the worker where they need the most."""
     ranks: int = 1
     """The size of the program's run."""
+    working_bytes: int = 0
+    """For its largest task. The jobs of one priority share this room."""
 
     @property
     def data_bytes(self) -> int:
@@ -148,6 +150,8 @@ class JobVersion(Struct, frozen=True):
     """Names that recorder's process."""
     saved_run: Leg = NO_LEG
     """The latest run that has been saved in `saved`."""
+    saved_before: Leg = NO_LEG
+    """`saved_run` as it was when the present run opened, before any worker read the directory for it."""
     resumed_run: Leg = NO_LEG
     """The newest run in the directory that it resumes from, as that was when it was submitted."""
     saved_states: list[tuple[int, int]] = []

@@ -83,7 +83,7 @@ def plan(
     rooms, budget, emptied = _make_room(registry, claims, placement, version_id)
     is_light = registry.demand(claims).is_light(request.job)
     assert budget.reservations
-    idle_bytes = sum(idle.reserved.task_bytes for idle in registry.idle_records() if idle.name != spec.name)
+    idle_bytes = _idle_task_bytes(registry, spec.name, budget.reservations.demand.claims)
     shortfall = budget.shortfall or budget.reservations.shortfall_beside(idle_bytes)
     if shortfall and not (budget.runs and _may_overdraw(registry, claims, placement, version_id)):
         return _with_others(registry, shortfall, request.priority, spec.name)
@@ -100,6 +100,13 @@ def plan(
     if version:  # A recipe that came before the run's first put has a result for each step.
         first = registry.run.first_step
     return ProgramPlan(spec, first, rooms, emptied, _reserved_by(claims, budget.reservations))
+
+
+def _idle_task_bytes(registry: JobRegistry, name: str, claims: Sequence[Claim]) -> int:
+    """What the executors of the other jobs that are between two programs will need beside these claims."""
+    idle = [record.serving for record in registry.idle_records() if record.serving and record.name != name]
+    working = memory_plan.working_bytes(claims, ((job.priority, job.reserved.working_bytes) for job in idle))
+    return sum(job.reserved.task_bytes for job in idle) + working - memory_plan.working_bytes(claims)
 
 
 def _may_overdraw(
@@ -261,6 +268,7 @@ def _reserved_by(claims: Sequence[Claim], reservations: memory_plan.Reservations
         capture_bytes=int(sum(sizes.sum() for owner, sizes in demand.kept_by_jobs if owner == job)),
         task_bytes=int(reservations.tasks_by_job[job].max()),
         ranks=demand.run.size,
+        working_bytes=memory_plan.working_bytes(claims),
     )
 
 

@@ -311,7 +311,8 @@ class Supervisor:
                 if version.is_dormant and version.launch != run.launch:
                     continue
                 joined = run.id if _is_still_joining(record, version, run.id) else version.joined
-                self._table.put_version(replace(version, joined=joined, launch=run.launch, is_dormant=False))
+                awake = replace(version, joined=joined, launch=run.launch, is_dormant=False)
+                self._table.put_version(replace(awake, saved_before=version.saved_run))
             spans.note(registry, record.name)
 
     def _end_leg(self) -> None:

@@ -167,9 +167,9 @@ def _has_older_directory(registry: JobRegistry, job: FromWorker) -> bool:
     is_restart = version.is_kept and not (
         version.goes_on_in(registry.run.id) or registry.running(version.name)
     )
-    # The recorder may have saved this very run since the worker read the directory.
-    is_saved_since = version.saved_run.is_same_run(registry.run.id)
-    return is_restart and not is_saved_since and version.is_older_copy(registry.table.history(version), runs)
+    # The recorder may have saved a run since the worker read the directory.
+    as_read = replace(version, saved_run=version.saved_before)
+    return is_restart and as_read.is_older_copy(registry.table.history(version), runs)
 
 
 def _lacks_directory(registry: JobRegistry, job: FromWorker, spec: JobSpec) -> bool:

@@ -96,7 +96,7 @@ class Reservations:
             transit = transit + sum(self._restored(claim.spec) for claim in claims)
             waiting = np.max([self._waiting(claim.spec) for claim in claims], axis=0)
             self.tasks_by_job[job] = waiting + sum(self._in_executor(claim.spec) for claim in claims)
-        working = _working_bytes(demand.claims) * loads.runs_tasks
+        working = working_bytes(demand.claims) * loads.runs_tasks
         self.tasks: Load = sum(self.tasks_by_job.values(), self.nothing + working)
         """The room for the executors."""
         declared = {claim.pipeline: coordinated_bytes(claim.spec) for claim in demand.claims}
@@ -278,14 +278,17 @@ class Reservations:
         return self._renewed(spec, 1) + own_bytes
 
 
-def _working_bytes(claims: Sequence[Claim]) -> int:
+def working_bytes(claims: Sequence[Claim], idle: Iterable[tuple[int, int]] = ()) -> int:
     """The executors of one priority take turns at large tasks, but none waits for a lower priority.
 
     Each already has room for two versions of a state, which are among the values that it works with.
+    `idle` has the priority and the `working_bytes` of each job that is between two programs.
     """
+    sizes = (
+        (priority, spec.working_bytes - 2 * spec.state_bytes.largest) for _, priority, spec, *_ in claims
+    )
     by_priority: dict[int, int] = {}
-    for _, priority, spec, *_ in claims:
-        size_bytes = spec.working_bytes - 2 * spec.state_bytes.largest
+    for priority, size_bytes in (*sizes, *idle):
         by_priority[priority] = max(size_bytes, by_priority.get(priority, 0))
     return sum(by_priority.values())
 
