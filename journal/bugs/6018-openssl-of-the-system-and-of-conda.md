@@ -1,6 +1,6 @@
 # 6018: A C code with the system's HDF5 cannot open a bridge from a conda Python
 
-State: fixed, if `cryptography` comes from its wheel. Harm: stops. Found by a model that tested 0.7.0.
+State: fixed. Harm: stops. Found by a model that tested 0.7.0.
 
 ## How it showed
 
@@ -14,7 +14,7 @@ A rank imports `ssl`, although its own links carry no TLS. uvloop needs that mod
 
 A Python that the library has started itself imports the bridge with a module of empty names in the place of `ssl`. A host's own Python is left alone.
 Falling back on asyncio's loop was not chosen, since those ranks would then run on a loop that nothing else tests. A namespace of its own by `dlmopen` would bring a second C library.
-Conda's build of `cryptography` links conda's OpenSSL too, and would clash in the same way. That was not tried, and the manual says to take the wheel.
+Conda's build of `cryptography` links conda's OpenSSL too, but [a rank no longer imports it](../shared-openssl.md). A C++ rank with Debian's libcurl ran on conda's Python 3.13 and `cryptography`.
 
 ## Test
 

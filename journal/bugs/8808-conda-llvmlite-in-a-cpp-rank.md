@@ -12,7 +12,7 @@ As in [8209](8209-uncompiled-sum-stops-every-job.md).
 
 ## Fix
 
-A rank never imports llvmlite: [the sums are made after `put`](../sums-after-put.md). The tester's conda environment was not built again.
+A rank never imports llvmlite: [the sums are made after `put`](../sums-after-put.md). A C++ rank with Debian 12's libstdc++ now sends its mean from an environment with conda-forge's Python 3.13, NumPy and llvmlite.
 
 ## Test
 

@@ -54,9 +54,9 @@ def copied(monkeypatch):
     """The bytes of each copy that `put` itself makes. Those are the ones that keep the GIL."""
     sizes, gather = [], cutting._native.gather
 
-    def noting(piece, parts, hold_gil, kernels=None):
+    def noting(piece, parts, hold_gil, *others):
         sizes.extend([source.nbytes for source, *_ in parts] * hold_gil)
-        return gather(piece, parts, hold_gil, kernels or [])
+        return gather(piece, parts, hold_gil, *others)
 
     monkeypatch.setattr(cutting._native, "gather", noting)
     return sizes

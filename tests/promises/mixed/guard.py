@@ -1,4 +1,4 @@
-"""Alerts on so little of the field that the ranks can still make the sums of `moments.py` beside them."""
+"""Alerts on parts of the field, beside which the ranks make the sums of `moments.py`."""
 
 import tailrace
 
