@@ -212,7 +212,7 @@ def test_a_stop_is_answered_only_once_it_is_on_disk(path, tmp_path, monkeypatch)
     (tmp_path / "sitecustomize.py").write_text(
         "import os, sys, time\n"
         "def wait(event, arguments):\n"
-        "    if event in ('os.rename', 'os.remove') and 'recipes-' in str(arguments[0]):\n"
+        "    if event in ('os.rename', 'os.remove') and 'recipes-' in str(arguments):\n"
         f"        while os.path.exists({str(stall)!r}):\n"
         f"            open({str(stalled)!r}, 'a').write('.'), time.sleep(0.1)\n"
         "sys.addaudithook(wait)\n"

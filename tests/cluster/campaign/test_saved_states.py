@@ -73,6 +73,7 @@ def test_statistics_without_a_kurtosis_resume_and_keep_one_from_then_on(cluster,
     )
     simulate(cluster.address, job, range(LONG_RUN, 180), [0, 5, 17, 24], field=bursts)
     results = simulate(cluster.address, job, range(180, 200), [0, 4, 24], field=bursts)
+    job.cancel()
     for name, own in results.items():
         assert [(result.since, without_parent(result.reason)) for result in own] == [(0, "")] * 20
         np.testing.assert_equal(own[-1].value, unbroken[name][-1].value)

@@ -42,7 +42,7 @@ def test_a_scheduler_that_wakes_does_not_bring_back_what_its_successor_has_ended
 
 def test_a_stop_on_a_full_disk_removes_the_recipes(files):
     (own := files(1)).keep(kept("first"))
-    with mock.patch("os.mkdir", side_effect=OSError(errno.ENOSPC, "No space left on device")):
+    with mock.patch("os.fsync", side_effect=OSError(errno.ENOSPC, "No space left on device")):
         own.keep_none()
     assert files(2).read() == KeptRecipes()
 
