@@ -1,6 +1,6 @@
 # 8029: One worker's hung mount silently ends all saves
 
-State: fixed. Harm: stops. Found by the tester of the remaining promises, a model.
+State: partly fixed. Harm: stops. Found by the tester of the remaining promises, a model.
 
 ## How it showed
 

@@ -381,7 +381,10 @@ class Keeper:
         backlog = self._backlog(follower)
 
         def record() -> None:
-            self._note()
+            legs = [own.leg_of_job for own in backlog or [follower]]
+            # Noting waits for its turn at the disk, and has nothing to add to a later leg that is listed.
+            if follower.gap or not (all(leg.is_later for leg in legs) and self._recorder.has_runs(legs)):
+                self._note()
             asked: Steps = job.spec.by_name()[analysis].steps
             if follower.gap:
                 if self._recorder.has_runs([follower.gap.run]):  # The cluster forgets old legs.
