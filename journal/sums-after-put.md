@@ -56,3 +56,4 @@ Whole ranks were timed in turn with 0.8.0, three times each, on four cores of a 
 ## Wrong guesses
 
 - **That the verdicts could stay as they were.** Once a sum was cheap beside sending, it was also made where 40% of its elements were sent anyway, and `put` copied those twice. Hence the parts that are cut from the copy.
+- **That eight seeds of random reductions were enough.** Of 120 further seeds, four had a sum that read one of those cut parts, whose order was not yet noted. Six differed from the workers only in a NaN's bits.

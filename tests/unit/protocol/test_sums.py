@@ -157,7 +157,7 @@ def with_axes_rolled(block):
     return np.moveaxis(np.ascontiguousarray(np.moveaxis(block, 0, -1)), -1, 0)
 
 
-@pytest.mark.parametrize("seed", range(8))
+@pytest.mark.parametrize("seed", [*range(8), 19, 34, 101])
 def test_random_reductions_give_the_same_bits_on_ranks_and_on_workers(seed, at_any_cost):
     rng = random.Random(seed)
     dtype = rng.choice(["float32", "float64", "complex64", "complex128"])

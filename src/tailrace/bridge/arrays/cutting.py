@@ -179,6 +179,8 @@ class Cut:
     def add_sums(self, orders: Orders, piece: memoryview, aside: memoryview) -> Orders:
         """Completes the piece once all arrays have been copied, without the GIL. Returns the new orders."""
         aside = aside if self._aside_at is None else piece[self._aside_at :]
+        made = self._derive(orders, piece, aside)
+        orders = orders | made  # A sum of a smaller box may read one of those parts.
 
         def copied(block: BlockKey, box: boxes.Box) -> Elements:
             place = self.summands.places[block, box]
@@ -186,7 +188,7 @@ class Cut:
                 (aside if place.is_aside else piece)[place.offset :], place.box, orders[place.key]
             )
 
-        calls, made = [], self._derive(orders, piece, aside)
+        calls = []
         for kernel in self._kernels:
             call, is_fortran = kernel.call(copied, piece)
             calls.append(call)

@@ -125,8 +125,9 @@ class SumKernel:
         if isinstance(source, PackedConstant):
             return Elements(memoryview(source.contents), tuple([(0, n, 1) for n in source.shape]), False)
         array = (self._statics() or {})[source]
-        memory = array.ravel("K").view(np.uint8).data
-        return Elements(memory, self._blocks[source].box, is_fortrans(array.shape, array.strides))
+        is_fortran = is_fortrans(array.shape, array.strides)
+        memory = array.ravel("F" if is_fortran else "C").view(np.uint8).data
+        return Elements(memory, self._blocks[source].box, is_fortran)
 
     def _bind(self, held: Sequence[Elements]) -> _BoundKernel:
         first = self._sums[0]
