@@ -13,7 +13,7 @@ A scheduler cannot tell a kill from a crash that a job has caused. Its only way 
 ## Fix
 
 The job is set aside. The scheduler does not open it or plan for it, and suspends its pipelines, whose leases stay. The workers have the program, so they finish those steps.
-A program that has yet to start has no steps, and is refused for that leg. The next scheduler takes the job up again, and so does a recipe's next run or leg.
+A program that has yet to start has no steps, and is refused for that leg. The next scheduler takes the job up again, and a recipe also returns once it has sat out a run or leg.
 
 ## Test
 
@@ -22,8 +22,11 @@ A program that has yet to start has no steps, and is refused for that leg. The n
 ## Cost
 
 An innocent job skips its steps until a scheduler is started or the next run comes. Its backlog is in no plan of the workers' memory meanwhile.
+The scheduler still reviews the job's record, so a crash in that review would go on, where a cancel might have ended it.
 A dict that is set aside ends at a redistribution, and says so, because its transcript is in the document that is not opened.
 
 ## What did not work
 
 Trying the job again as soon as the cluster runs was not built. A job that does crash schedulers would then stop all others every few seconds.
+
+The first version set a recipe aside only in an open run. One that crashed each scheduler just as a run formed, before any worker had heard of that run, went on doing so. `tests/cluster/test_stand_ins.py` showed that.

@@ -204,6 +204,7 @@ class Scheduler(Machine):
         ):
             self._silent_ranks.begin_run(run)
             self._supervisor.open(run if run.earlier_legs else replace(run, started=self.unix_time))
+            self._takeover.refuse_suspects()
             self.seal()
 
     def advance(self, now: float) -> None:

@@ -16,7 +16,9 @@ from tailrace.worker.storage.replicas import Replicas
 from tests.simulated import maintenance
 from tests.simulated.flow_invariants import LedgerAudit
 from tests.simulated.invariants import Invariants
-from tests.simulated.story import Story
+from tests.simulated.scenario import LONG_S
+from tests.simulated.story import SIZE, Story
+from tests.simulated.users import Simulation
 
 SEEDS = range(1_800_000, 1_800_400)
 
@@ -82,20 +84,31 @@ def _report_what_was_heard(store, *arguments, report=Store._report, **options):
     return whole if store.view.run_state.vacated else replace(whole, timestamps=[])
 
 
-PLANTED = {
-    "timestamps are reported only after the news of the end": mock.patch.object(
-        Store, "_report", _report_what_was_heard
-    ),
-    "memory outranks a second machine": mock.patch.object(assignment, "_in_a_second_group", lambda *_: set()),
-}
+def begin_the_next_run_before_the_workers_hear_of_the_end():
+    """The job still has a backlog then. Returns whether that is analysed."""
+    story = Story(waits=True)
+    world, simulation, follow = story.world, story.simulation, Store._follow
+    world.hung.add(100)
+    following = Simulation(world, SIZE, 0.2, name="next")
+    with mock.patch.object(Store, "_follow", lambda store, news: news.vacated or follow(store, news)):
+        simulation.last_step = simulation.position + 3
+        assert world.run(LONG_S, lambda: following.nodes[0].machine.connected)
+    world.hung.clear()
+    world.run(LONG_S, lambda: story.reader.done)
+    accepted = {put.step for put in simulation.logs()[0].puts if put.final == "accepted"}
+    return accepted <= {got.step for got in story.results if got.status == "ok"}
 
 
-@pytest.mark.parametrize("bug", PLANTED)
+def test_a_worker_that_reports_timestamps_only_after_the_news_of_the_end_is_caught():
+    assert begin_the_next_run_before_the_workers_hear_of_the_end()
+    with mock.patch.object(Store, "_report", _report_what_was_heard):
+        assert not begin_the_next_run_before_the_workers_hear_of_the_end()
+
+
 @pytest.mark.slow
-def test_a_planted_bug_is_caught(bug):
-    """Few seeds show the first bug, so the search tries one that does before the others."""
-    with PLANTED[bug]:
-        assert any(maintenance.run(seed) for seed in [SEEDS[56], *SEEDS])
+def test_a_plan_in_which_memory_outranks_a_second_machine_is_caught():
+    with mock.patch.object(assignment, "_in_a_second_group", lambda *_: set()):
+        assert any(maintenance.run(seed) for seed in SEEDS)
 
 
 @pytest.mark.slow

@@ -3,7 +3,7 @@
 A scheduler that runs out of memory leaves no word of the cause. So each further one tries without another
 job, the newest first, and at last without any. It neither opens that job nor plans for it, and suspends its
 pipelines. The workers still analyse the steps that those have accepted, and keep their states.
-The next scheduler takes the job up again. So does the next run or leg, if the job is a recipe.
+The next scheduler takes the job up again. A recipe also returns once it has sat out a run or leg.
 """
 
 from msgspec.structs import replace

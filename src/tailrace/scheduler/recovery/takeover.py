@@ -63,6 +63,8 @@ class Takeover:
         """The documents that are still missing, each with the worker that was asked for it."""
         self._silent_ticks = 0
         self._restoration: _Restoration | None = None
+        self._suspects: list[str] = []
+        """The names of the jobs that are to sit out the next run."""
 
     @property
     def is_under_way(self) -> bool:
@@ -98,12 +100,20 @@ class Takeover:
             return None
         self._is_inherited, self._restoration = True, None
         self._registry.take_over(restored)
+        self._suspects = [job.name for job in suspects]
+        self.refuse_suspects()
         for job in suspects:
-            suspect_jobs.refuse_unstarted(self._registry, self._supervisor, job.name)
             self._membership.news.append(
                 f"job {job.name!r} is {suspect_jobs.SET_ASIDE}. Start a scheduler to try it again"
             )
         return whole, its_run_state
+
+    def refuse_suspects(self) -> None:
+        """Keeps the suspect jobs out of one run: the open one, or else the next. Call it as a run opens."""
+        for name in self._suspects:
+            suspect_jobs.refuse_unstarted(self._registry, self._supervisor, name)
+        if self._registry.open_run:
+            self._suspects = []
 
     def _restored(
         self, placement: Placement, run_state: RunState, suspects: list[JobVersion]
