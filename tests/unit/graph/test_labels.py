@@ -71,6 +71,10 @@ def last(place):
     return all(s.start for s in place)
 
 
+def test_one_rank_may_state_the_units_for_all():
+    assert labels_of(blocks(units=lambda place: "V" if last(place) else None)).units == "V"
+
+
 def test_ranks_may_differ_by_rounding():
     declared = blocks(dims=DIMS, coords=lambda place: {"r": R.astype("f4" if last(place) else "f8")})
     assert labels_of(declared).coords["r"] == tuple(R)

@@ -197,11 +197,13 @@ class _Assembler:
         held = [(table, entry) for table, entry in parts if entry.blocks]
         for field in ("dims", "moving"):
             _require_agreement(name, field, [(t, getattr(entry.empty_block, field)) for t, entry in held])
-        _require_agreement(name, "units", [(table, _units(name, entry.empty_block)) for table, entry in held])
+        # A rank without units has no opinion, since one rank of an ADIOS2 code may define them for all.
+        stating = [(table, entry) for table, entry in held if entry.empty_block.units]
+        _require_agreement(name, "units", [(t, _units(name, entry.empty_block)) for t, entry in stating])
         _require_agreement(
             name, "axes with coords", [(table, _labelled_dims(entry)) for table, entry in held]
         )
-        first = (held or parts)[0][1]
+        first = (stating or held or parts)[0][1]
         block, dims = first.empty_block, _labelled_dims(first)
         places = tuple((table, entry.offset, entry.blocks) for table, entry in held)
         blocks = _Blocks(places, block.global_shape, first.labelled, block.static)
