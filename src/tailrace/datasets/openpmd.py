@@ -36,7 +36,7 @@ class _Series:
         for species, records in [("", iteration.meshes), *iteration.particles.items()]:
             for name, record in records.items():
                 for part, component in record.items():
-                    self.types[species, name, part].add(component)
+                    self.types[species, name, part].add(component, self.series)
 
     def iteration(self, step: int) -> Any:
         if self._open not in (None, step):
@@ -98,13 +98,15 @@ class _Types:
         self._stored: set[np.dtype[Any]] = set()
         self._constants: list[Any] = []
 
-    def add(self, component: Any) -> None:
+    def add(self, component: Any, series: Any) -> None:
         dtype = standard.dtype_in_si(component.dtype, component.unit_SI)
         if not all(component.shape):
             self._constants.append(np.zeros((), dtype))
         elif component.constant:  # Its type is often only that of a literal, as in `make_constant(0)`.
-            value = np.asarray(component.get_attribute("value"), component.dtype)
-            self._constants.append(standard.in_si(value, component.unit_SI))
+            # The attribute `value` would give a byte as a character.
+            cell = component.load_chunk([0] * component.ndim, [1] * component.ndim)
+            series.flush()
+            self._constants.append(standard.in_si(cell.reshape(()), component.unit_SI))
         else:
             self._stored.add(dtype)
 

@@ -11,7 +11,7 @@ from typing import Any
 import numpy as np
 from numpy.typing import NDArray
 
-from tailrace.datasets import netcdf
+from tailrace.datasets import hdf5_sources, netcdf
 from tailrace.datasets.groups import HDF5_ERRORS
 from tailrace.protocol.arrays import dlpack
 
@@ -349,6 +349,9 @@ class _HDF5(Described):
                     found[name] = _HDF5(scale)
                     found[name].dims = (dim,) if scale.ndim == 1 else ()
         return found
+
+    def require_whole(self) -> None:
+        hdf5_sources.require_whole(self.array)
 
     @cached_property
     def _scales(self) -> list[dict[str, Any]]:

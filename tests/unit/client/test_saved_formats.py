@@ -378,3 +378,42 @@ def test_a_group_takes_no_step_numbers_for_times_that_lie_elsewhere_in_its_file(
         else:
             with pytest.raises(ValueError, match=f"/grids/{name}.* pass one as `time`"):
                 times(file["out/fields"])
+
+
+def means_in(path):
+    with open_arrays(path) as stored:
+        results = tailrace.evaluate(lambda arrays: {"mean": arrays["u"].mean(axis=1)}, stored)
+        return [result.value for result in results["mean"]]
+
+
+def join_virtually(path, source, fill=0):
+    layout = h5py.VirtualLayout((3, 4), float)
+    layout[:] = h5py.VirtualSource(source, "u", (4, 4))[1:]
+    with h5py.File(path, "w") as file:
+        file.create_virtual_dataset("u", layout, fill)
+
+
+@pytest.mark.parametrize("left", [None, {}, {"u": np.ones((3, 4))}], ids=["no file", "no array", "short"])
+def test_a_virtual_dataset_needs_its_sources_unless_it_fills_with_nan(left, tmp_path):
+    with h5py.File(source := tmp_path / "rank%.h5", "w") as file:
+        file["u"] = np.full((4, 4), 2.0)
+    join_virtually(tmp_path / "joined.h5", "rank%%.h5")
+    join_virtually(tmp_path / "marked.h5", "rank%%.h5", np.nan)
+    assert means_in(tmp_path / "joined.h5") == [2] * 3
+    source.unlink()
+    assert np.isnan(means_in(tmp_path / "marked.h5")).all()
+    if left is not None:
+        with h5py.File(source, "w") as file:
+            file.update(left)
+    with pytest.raises(ValueError, match="virtual dataset '/u' has values in 'u' of rank%"):
+        means_in(tmp_path / "joined.h5")
+
+
+def test_a_raw_file_of_hdf5_must_be_whole(tmp_path):
+    (raw := tmp_path / "raw").write_bytes(bytes(8) + np.full(12, 2.0).tobytes())
+    with h5py.File(path := tmp_path / "run.h5", "w") as file:
+        file.create_dataset("u", (3, 4), float, external=[(raw, 8, h5py.h5f.UNLIMITED)])
+    assert means_in(path) == [2] * 3
+    raw.write_bytes(raw.read_bytes()[:-8])
+    with pytest.raises(ValueError, match="truncated"):
+        means_in(path)

@@ -39,6 +39,13 @@ def values_of(path, analysis):
         return [result.value for result in tailrace.evaluate(lambda x: {"it": analysis(x)}, stored)["it"]]
 
 
+@pytest.mark.parametrize("value", [np.int8(-5), np.uint8(53)])
+def test_a_constant_may_be_a_byte(value, path):
+    for _, iteration in iterations(path, 2):
+        make_constant(iteration.meshes["material"], value, [3])
+    assert values_of(path, lambda arrays: arrays["material"].max(axis=1)) == [value] * 2
+
+
 @pytest.mark.parametrize(("first", "later"), [(0, np.float32(0.75)), (0.0, np.uint64(2**60 + 1)), (0.5, 1)])
 def test_the_type_holds_the_values_of_all_iterations(first, later, path):
     for step, iteration in iterations(path, 2):

@@ -1,0 +1,23 @@
+# 8613: One constant record of `int8` makes `replay` refuse a whole series
+
+State: fixed. Harm: stops. Found by the tester of clients and connectors, a model.
+
+## How it showed
+
+The command said "invalid literal for int()", even with `--array` naming another mesh.
+
+## Cause
+
+openPMD's Python binding gives such a record's attribute `value` as a character.
+
+## Fix
+
+The constant is read through `load_chunk`, as its cells are.
+
+## Test
+
+`test_a_constant_may_be_a_byte` in `tests/unit/client/test_saved_openpmd.py`.
+
+## Cost
+
+None that was measured.

@@ -1,0 +1,72 @@
+"""Checks the other files that hold an HDF5 array's values. The library reads what they lack as a fill."""
+
+import os
+from contextlib import ExitStack
+from pathlib import Path
+from typing import Any
+
+import numpy as np
+
+from tailrace.datasets.groups import HDF5_ERRORS
+
+
+def require_whole(array: Any) -> None:
+    """Raises ValueError if a raw file of an h5py dataset is too short, or a virtual source is missing."""
+    _require_raw_files(array)
+    # With NaN for a fill value, the library itself marks what is missing.
+    if array.is_virtual and not (array.dtype.kind in "fc" and np.isnan(array.fillvalue)):
+        for mapping in array.virtual_sources():
+            _require_source(array, mapping)
+
+
+def _require_raw_files(array: Any) -> None:
+    left_bytes = array.nbytes
+    for name, offset, size_bytes in array.external or ():
+        path = Path(os.fsdecode(array.id.get_access_plist().get_efile_prefix()), name)
+        needed_bytes = min(size_bytes, left_bytes)
+        left_bytes -= needed_bytes
+        if needed_bytes and not (path.is_file() and path.stat().st_size >= offset + needed_bytes):
+            raise ValueError(f"{array.name!r} has its values in {path}, which is missing or truncated")
+
+
+def _require_source(array: Any, mapping: Any) -> None:
+    import h5py
+
+    if _is_unlimited(mapping.vspace):  # The array then ends where its sources do.
+        return
+    file_name, name = (text.replace("%%", "%") for text in (mapping.file_name, mapping.dset_name))
+    what = f"the virtual dataset {array.name!r} has values in {name!r} of {file_name}"
+    with ExitStack() as stack:
+        try:
+            file = array.file if file_name == "." else stack.enter_context(h5py.File(_find(array, file_name)))
+            source = file[name]
+        except HDF5_ERRORS as error:
+            raise ValueError(f"{what}, which cannot be opened: {error}") from None
+        is_short = source.size < mapping.vspace.get_select_npoints()
+        if mapping.src_space.get_select_type() == h5py.h5s.SEL_HYPERSLABS:
+            _, last = mapping.src_space.get_select_bounds()
+            is_short |= any(index >= length for index, length in zip(last, source.shape, strict=False))
+        if is_short:
+            raise ValueError(f"{what}, whose shape {source.shape} is too small for that")
+        require_whole(source)
+
+
+def _is_unlimited(space: Any) -> bool:
+    import h5py
+
+    is_regular = space.get_select_type() == h5py.h5s.SEL_HYPERSLABS and space.is_regular_hyperslab()
+    return bool(is_regular and any(h5py.h5s.UNLIMITED in part for part in space.get_regular_hyperslab()))
+
+
+def _find(array: Any, file_name: str) -> Path:
+    """Looks for a source file where the library does, and in its order."""
+    path, own = Path(file_name), Path(array.file.filename)
+    folders: list[str | Path] = [
+        *filter(None, os.environ.get("HDF5_VDS_PREFIX", "").split(":")),
+        *filter(None, [os.fsdecode(array.id.get_access_plist().get_virtual_prefix())]),
+        own.parent,
+        "",
+        own.resolve().parent,
+    ]
+    places = [Path(folder, path.name if path.is_absolute() else path) for folder in folders]
+    return next(filter(Path.is_file, [path, *places] if path.is_absolute() else places), path)
