@@ -14,6 +14,7 @@ from contextlib import ExitStack
 from itertools import pairwise
 from math import prod
 from pathlib import Path
+from types import MappingProxyType
 from typing import Any, NamedTuple
 
 import numpy as np
@@ -21,6 +22,7 @@ from numpy.typing import NDArray
 
 from tailrace.bridge import Bridge
 from tailrace.bridge.particles.declaration import Particles
+from tailrace.bridge.receipt import Receipt
 from tailrace.cli.text import note
 from tailrace.datasets import time_axes
 from tailrace.datasets.arrays import SavedArray, SavedRun
@@ -59,6 +61,10 @@ class ArrayChoice(NamedTuple):
     time_dim: str | int | None
 
 
+class _PacedBridge(Bridge):
+    _engine_terms = MappingProxyType({"is_paced": True})
+
+
 def replay(address: str, path: Path, ranks: int, choice: ArrayChoice) -> None:
     raise_file_limit()
     with open_arrays(path) as stored, ExitStack() as stack:
@@ -77,7 +83,7 @@ def replay(address: str, path: Path, ranks: int, choice: ArrayChoice) -> None:
         launch = secrets.token_hex(8)
         bridges = [
             stack.enter_context(
-                Bridge(
+                _PacedBridge(
                     address,
                     rank=rank,
                     size=ranks,
@@ -92,11 +98,12 @@ def replay(address: str, path: Path, ranks: int, choice: ArrayChoice) -> None:
         note(f"Replaying {len(times)} steps of {names}, from time {times[0]:g} to {times[-1]:g}")
         static = ", ".join(array.name for array in arrays if array.time_axis is None)
         note(f"The times are {source}. " + (f"Static arrays: {static}" if static else "No array is static."))
-        noted_at = time.monotonic()
+        noted_at, receipts = time.monotonic(), list[Receipt]()
         for step, now in enumerate(times):
             for bridge in bridges:
                 _wait_for_room(bridge, step)
-            _put(
+            receipts = [receipt for receipt in receipts if receipt.status != "accepted"]
+            receipts += _put(
                 step,
                 now,
                 shifts[step],
@@ -110,6 +117,9 @@ def replay(address: str, path: Path, ranks: int, choice: ArrayChoice) -> None:
                 noted_at = time.monotonic()
         if undelivered := {step for bridge in bridges for step in bridge.close().undelivered}:
             raise ClusterError(f"the cluster did not take the steps {sorted(undelivered)}")
+        # A step with particles may be skipped after its put, if the workers have no room for them.
+        if skipped := sorted({receipt.step for receipt in receipts if receipt.status == "skipped"}):
+            raise ClusterError(f"the steps {skipped} were skipped: the jobs' results say why")
         note(f"Replayed {len(times)} steps")
 
 
@@ -217,9 +227,9 @@ def _put(
     shift: dict[str, float],
     arrays: list[SavedArray],
     particles: list[SavedParticles],
-    bridges: list[Bridge],
+    bridges: Sequence[Bridge],
     owned: list[dict[str, Block]],
-) -> None:
+) -> list[Receipt]:
     """Reads only the arrays that some job wants."""
     ranks = list(zip(bridges, owned, strict=True))
     wanted = {name for bridge, own in ranks for name in own if bridge.wants(name)}
@@ -229,12 +239,15 @@ def _put(
         for species in particles
         if any(bridge.wants(species.name) for bridge in bridges)
     }
+    receipts = []
     for bridge, own in ranks:
         pieces: dict[str, Any] = {name: values[name][_slices(own[name])] for name in own if name in values}
         for name, table in tables.items():
             pieces[name] = {key: np.array_split(table[key], bridge.size)[bridge.rank] for key in table}
-        if bridge.put(pieces, time=now, wait=False, shift=shift).status == "skipped":
+        receipts.append(bridge.put(pieces, time=now, wait=False, shift=shift))
+        if receipts[-1].status == "skipped":
             raise ClusterError(f"step {step} was skipped, so the replay ends there")
+    return receipts
 
 
 def _slices(block: Block) -> Any:

@@ -212,3 +212,20 @@ def test_the_steps_numbers_are_the_times_only_if_asked_for_beside_what_could_be_
     code, _, err = run("replay", cluster.address, path, "--time", "step")
     assert code == 0 and "The times are the steps' numbers" in err
     assert [result.time for result in job.latest().results("rate", timeout=PATIENCE_S)] == [*range(12)]
+
+
+def test_steps_whose_particles_fit_no_worker_fail_the_command(tmp_path):
+    series = openpmd_api.Series(path := str(tmp_path / "data_%T.h5"), openpmd_api.Access.create)
+    for step, rows in enumerate([10, 10, 8_000_000, 10]):
+        series.iterations[step].time = float(step)
+        column = series.iterations[step].particles["e"]["position"]["x"]
+        column.reset_dataset(openpmd_api.Dataset(np.dtype(float), [rows]))
+        column.make_constant(1.0)
+    series.close()
+    with (
+        tailrace.LocalCluster(workers=2, memory_limit="400MB") as own,
+        tailrace.Client(own.address) as client,
+    ):
+        client.submit(lambda arrays: {"mean": arrays["e"]["position/x"].mean()})
+        code, _, err = run("replay", own.address, path)
+    assert code == 1 and "the steps [2] were skipped" in err, err

@@ -5,8 +5,9 @@ from concurrent.futures import ThreadPoolExecutor
 import pytest
 
 import tailrace
+from tests.cluster import native
 from tests.cluster.commands import run
-from tests.cluster.native.engine import submitted
+from tests.cluster.native.engine import launch_command, submitted
 from tests.cluster.playing import published, values
 from tests.system import PATIENCE_S, eventually
 
@@ -116,6 +117,49 @@ for stream in streams.values():
 
 def sums(arrays):
     return {"u": arrays["u"].sum(axis=1)}
+
+
+@pytest.mark.parametrize("writers", [[0], [0, 1]])
+def test_a_single_value_that_no_job_reads_may_go_missing(writers, launch, client):
+    with submitted(client, sums, f"once-{len(writers)}") as job:
+        ended = launch(STEPS.format(f'step or rank not in {writers} or stream.write("nx", np.array(4))'), 2)
+        assert values(published(job.latest())["u"]) == [0, 4, 8, 12]
+    assert "the array 'nx' is not served" in ended.stderr
+
+
+def test_a_static_array_that_is_too_large_costs_no_other(launch, client):
+    line = 'step or [stream.write(f"s{n}", np.ones(n), [2 * n], [rank * n], [n]) for n in (2, 14_000_000)]'
+    with submitted(client, lambda arrays: {"u": (arrays["u"] * arrays["s2"]).sum(axis=1)}, "large") as job:
+        ended = launch(STEPS.format(line), 2, Static="s*")
+        assert values(published(job.latest())["u"]) == [0, 4, 8, 12]
+    assert "'s14000000' is not served: copying" in ended.stderr
+
+
+def test_a_struct_is_passed_over(environment, cluster, client, tmp_path):
+    with submitted(client, sums, "structs") as job:
+        command = launch_command("structs", tmp_path, 1, {"Address": cluster.address})
+        native.run(*command, env=environment, cwd=tmp_path)
+        assert values(published(job.latest())["u"]) == [0, 1]
+
+
+def test_the_first_processes_of_a_launch_form_a_run(launch, client):
+    with submitted(client, sums, "first-two") as job:
+        ended = launch("rank < 2 or sys.exit()" + STEPS.format("pass"), 3, Ranks=2)
+        assert "tailrace" not in ended.stderr
+        assert values(published(job.latest())["u"]) == [0, 4, 8, 12]
+
+
+def test_a_pattern_in_particles_stands_for_each_group_that_fits(launch, client):
+    line = '[stream.write(name, np.ones(2), [], [], [2]) for name in ("e1/x", "e2/v/x")]'
+
+    def recipe(arrays):
+        return {"rows": arrays["e1"]["x"].sum() + arrays["e2"]["v/x"].sum() + arrays["extra"].sum(axis=1)}
+
+    with submitted(client, recipe, "patterns") as job:
+        launch(
+            STEPS.format(line + '; stream.write("extra", np.ones(1), [2], [rank], [1])'), 2, Particles="e*"
+        )
+        assert values(published(job.latest())["rows"]) == [10] * 4
 
 
 def test_outputs_with_different_intervals_are_members_of_one_pool(launch):

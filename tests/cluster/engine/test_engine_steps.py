@@ -1,5 +1,7 @@
 """What the ADIOS2 engine takes for a step, and what it does about one that is incomplete."""
 
+from itertools import islice
+
 import pytest
 
 from tests.cluster.native.engine import RAISE, submitted
@@ -34,7 +36,7 @@ for first, mode, border in (0, "w", 2), (2, {mode!r}, {border}):
         parameters, io = io.parameters(), (second := adios2.Adios()).declare_io("second")
         io.set_engine("plugin")
         io.set_parameters(parameters)
-    with adios2.Stream(io, "unused", mode) as stream:
+    with adios2.Stream(io, "other" if first and {has_new_io} else "unused", mode) as stream:
         for step in first, first + 1:
             stream.begin_step()
             if step == 0:
@@ -195,8 +197,11 @@ for step in range(3):
         engine.put(u, np.full(2, float(step)), Mode.Sync)
 """
     with submitted(client, peaks, f"empty-{len(begin)}") as job:
+        results = job.results("peak", timeout=PATIENCE_S)  # Without `BeginStep`, the steps lie in two legs.
         launch(program, 2).check_returncode()
-        assert values(published(job.latest())["peak"]) == [0, 1, 2]
+        found = [*islice(results, 3)]
+        assert values(found) == [result.step for result in found] == [0, 1, 2]
+        assert published(job.latest())["peak"][-1].step == 2
 
 
 TIMED = """

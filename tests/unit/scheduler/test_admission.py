@@ -35,8 +35,8 @@ class Driven:
     The run counts as having had its first steps, and they are slow, so two are offered at a time.
     """
 
-    def __init__(self, *jobs, awaited=(), run_state=None, **budget):
-        self.admission = Admission(run_state or RunState(accepted=FIRST_AHEAD))
+    def __init__(self, *jobs, awaited=(), run_state=None, is_paced=False, **budget):
+        self.admission = Admission(run_state or RunState(accepted=FIRST_AHEAD), is_paced)
         self.admission.ledger, self.budget = AmpleLedger(), Budget(**{"slots": 4} | budget)
         self.now, self.state = 0.0, ProgressReport(1, ranks=PUTTING)
         self.admission.install(Placement(1, run=RUN.id, jobs=list(jobs), revision=1), self.budget)
@@ -456,6 +456,15 @@ def test_a_stuck_pipeline_is_suspended_only_once_the_window_is_full_and_only_unt
     assert driven.run_state.cursors[2].suspended, "a failover starts the task afresh, and it may hang again"
     driven.hear(watermarks={2: Watermark(1)})
     assert not driven.run_state.cursors[2].suspended
+
+
+def test_a_run_that_waits_for_its_highest_priority_suspends_only_lower_ones():
+    driven = Driven(job(1, priority=1), job(2, priority=1), job(3), job(4), is_paced=True)
+    driven.hear(stuck=frozenset([3]))
+    driven.step(10, committing=[1, 2, 4])
+    driven.hear(stuck=frozenset([2, 3]))
+    driven.step(10, committing=[1, 4])
+    assert [pipeline for pipeline, cursor in driven.run_state.cursors.items() if cursor.suspended] == [3]
 
 
 def test_a_stuck_pipeline_with_a_long_time_window_is_suspended_before_its_backlog_slows_a_higher_one():

@@ -1,6 +1,8 @@
 """What the engine needs of a bridge, beyond what a simulation does."""
 
-from collections.abc import Callable, Mapping
+import signal
+from collections.abc import Callable, Iterator, Mapping
+from contextlib import contextmanager
 from typing import Any
 
 import numpy as np
@@ -11,13 +13,25 @@ from tailrace.protocol.state_machine import TICK_S
 from tailrace.protocol.timeouts import TIMEOUTS
 
 STOP = "stop"
+_FAULTS = {signal.SIGBUS, signal.SIGFPE, signal.SIGILL, signal.SIGSEGV}
+
+
+@contextmanager
+def host_signals_blocked() -> Iterator[None]:
+    """As in tailrace_open, our threads start with the host's signals blocked."""
+    host_mask = signal.pthread_sigmask(signal.SIG_BLOCK, signal.valid_signals() - _FAULTS)
+    try:
+        yield
+    finally:
+        signal.pthread_sigmask(signal.SIG_SETMASK, host_mask)
 
 
 class EngineBridge(Bridge):
     def __init__(self, address: str, terms: Mapping[str, Any], **options: Any) -> None:
         """`terms` are further fields of its `Join`."""
         self._engine_terms = terms
-        super().__init__(address, **options)
+        with host_signals_blocked():
+            super().__init__(address, **options)
 
     @property
     def faults(self) -> dict[str, str]:
@@ -70,25 +84,29 @@ class EngineBridge(Bridge):
         self.mark_step_before()
         self._machine.irregular_step = self.position
 
-    def redistribute_and_skip(
-        self, arrays: dict[str, Any], faults: dict[str, str] | None, steps: int
-    ) -> None:
+    def redistribute_and_skip(self, arrays: dict[str, Any], terms: Mapping[str, Any], steps: int) -> None:
         """A redistribution voids the ranks' votes, so steps that pass right after it are never admitted."""
         with self._step_lock, self._lock:
             self.redistribute(arrays)
-            self._machine.join = replace(self._machine.join, faults=faults)
+            self._machine.join = replace(self._machine.join, **terms)
             for _ in range(steps):
                 self.give_up_step()
 
     def give_up_step(self, checkpoint: bool = False) -> None:
         self._give_up_step(checkpoint)
 
-    def wait_for_other_ranks(self) -> None:
+    def hand_over(self) -> None:
+        """Waits until the workers hold the steps that this rank has put, as `close` would."""
+        self._shell.hurry(self.position - 1)
+        outbox = self._machine.outbox
+        self._shell.wait(lambda: not (self.has_cluster and outbox.pending()), TIMEOUTS.abandon * TICK_S)
+
+    def wait_for_commits(self) -> None:
         """Waits until the steps that this rank has put are committed, which takes the slower ranks too."""
 
         def is_committed() -> bool:
             session = self._machine.session
-            if session is None or session.links.lost or session.schedule.aborted:
+            if session is None or session.links.lost or session.schedule.aborted or self._machine.closing:
                 return True
             schedule = session.schedule
             unsettled = {*schedule.uncommitted, *(offer.step for offer in schedule.offers)}

@@ -12,11 +12,15 @@ from numpy.typing import NDArray
 
 from tailrace.native.engine import messages as m
 from tailrace.native.engine.feed import Feed
-from tailrace.native.engine.series import OutputSeries
+from tailrace.native.engine.series import OutputSeries, StepSource
 from tailrace.native.engine.settings import Settings, raises_errors, read_settings
 from tailrace.native.engine.steps import AdiosStep, AdiosVariable, Chunk
 
 ALIGNMENT_BYTES = 64
+SECOND_OUTPUT = (
+    "another IO or another open file writes to {} already, and only that one is taken: give each output "
+    "its own name in Output, or the same name to IOs that take turns at one output"
+)
 
 
 class Staging:
@@ -47,6 +51,11 @@ class Engine:
     settings: Settings
     series: OutputSeries
     staging: Staging
+    opening: m.Open
+    folder: str
+    """The working directory in which the program has opened the file."""
+    has_puts: bool = False
+    """Whether this step has a `Put` of numbers, even of an empty block."""
     staged: list[tuple[m.Put, NDArray[Any]]] = field(default_factory=list)
     """This step's puts in the program's order, with their values."""
     dropped_for: tuple[Feed, int | None] | None = None
@@ -54,6 +63,10 @@ class Engine:
     unreadable: dict[str, str] = field(default_factory=dict)
     """As in `AdiosStep`."""
     steps: int = 0
+
+    @property
+    def source(self) -> StepSource:
+        return StepSource(self.settings.output or self.opening.io, self.opening.engine)
 
 
 class OpenEngines:
@@ -74,7 +87,12 @@ class OpenEngines:
         call = self._decoder.decode(message.decode(errors="replace"))
         if isinstance(call, m.Open):
             self._open_engine(call)
-        elif engine := self._open.get(call.engine):  # Otherwise it has failed, and has said why.
+        elif (engine := self._open.get(call.engine)) is None:  # It has failed, and has said why.
+            return
+        elif isinstance(call, m.EndStep) and self._is_foreign(engine):
+            del self._open[call.engine]
+            self._refuse(engine.opening, ValueError(SECOND_OUTPUT.format(engine.settings.address)))
+        else:
             try:
                 self._carry_out(engine, call)
             except BaseException as error:
@@ -84,25 +102,34 @@ class OpenEngines:
     def close_all(self, failure: str) -> None:
         for series in self._series.values():
             try:
-                series.end_run(failure)
+                series.end_run(failure, is_exiting=True)
             except Exception as error:
-                series.fail(error)
+                series.fail(error, is_exiting=True)
 
     def _open_engine(self, call: m.Open) -> None:
         try:
             series = self._series_for(settings := read_settings(call.parameters))
         except ValueError as error:
-            if raises_errors(call.parameters):
-                raise
-            if str(error) not in self._said:  # The program may open a file for each step.
-                self._said.add(str(error))
-                self._report(f"no live output: {error}")
+            self._refuse(call, error)
             return
         if not series.is_dropped:
-            series.note_file(call.file, call.appends)
-            self._open[call.engine] = Engine(
-                settings, series, self._spare.pop() if self._spare else Staging()
-            )
+            staging = self._spare.pop() if self._spare else Staging()
+            self._open[call.engine] = Engine(settings, series, staging, call, _working_directory())
+
+    def _refuse(self, opening: m.Open, error: ValueError) -> None:
+        if raises_errors(opening.parameters):
+            raise error
+        if str(error) not in self._said:  # The program may open a file for each step.
+            self._said.add(str(error))
+            self._report(f"no live output: {error}")
+
+    def _is_foreign(self, engine: Engine) -> bool:
+        """Whether its steps would lie among those of another output, in a run that has no iterations."""
+        own, other = engine.source, engine.series.feed and engine.series.source
+        if not other or other == own:
+            return False
+        writer = self._open.get(other.engine)  # A new engine may have the address of a closed one.
+        return other.output != own.output or bool(writer and writer.steps)
 
     def _series_for(self, settings: Settings) -> OutputSeries:
         address = settings.address
@@ -120,8 +147,10 @@ class OpenEngines:
         match call:
             case _ if engine.series.is_dropped:
                 del self._open[call.engine]
-            case m.Put() if call.type != m.TEXT and 0 not in call.count:
-                self._put(engine, call)
+            case m.Put() if call.type != m.TEXT:
+                engine.has_puts = True
+                if 0 not in call.count:
+                    self._put(engine, call)
             case m.EndStep():
                 self._end_step(engine, call)
             case m.Close():
@@ -139,8 +168,10 @@ class OpenEngines:
             engine.staged.append((call, np.broadcast_to(m.dtype_of(call.type).type(), call.count)))
             return
         # A single value may be the time. If several files are open, any of them may be the next step.
-        is_alone = sum(other.series is engine.series for other in self._open.values()) == 1
-        if feed and values.size > 1 and is_alone and not feed.may_read(call.name):
+        series = engine.series
+        is_alone = sum(other.series is series for other in self._open.values()) == 1
+        is_next = is_alone and not self._is_foreign(engine) and series.goes_on_with(engine.settings)
+        if feed and values.size > 1 and is_next and not feed.may_read(call.name):
             engine.dropped_for = engine.dropped_for or (feed, feed.latest_iteration)
             values = np.broadcast_to(values.dtype.type(), values.shape)  # Only its shape will be looked at.
         else:
@@ -153,11 +184,20 @@ class OpenEngines:
         dropped_for, engine.dropped_for, engine.staged, engine.unreadable = engine.dropped_for, None, [], {}
         if dropped_for and dropped_for != (series.feed, series.feed and series.feed.latest_iteration):
             raise ValueError("a step ended in the middle of an earlier one: close each file before the next")
-        series.settings = engine.settings
-        engine.steps += series.take(output, call.is_explicit)
+        path = call.file and os.path.normpath(os.path.join(engine.folder, call.file))
+        series.note_file(engine.settings, path, engine.opening.appends)
+        is_step, engine.has_puts = call.is_begun or call.is_ended or engine.has_puts, False
+        engine.steps += series.take(output, engine.source, call.is_begun, is_blank=not is_step)
         if series.feed and series.feed.holds_output:
             engine.staging = Staging()
         engine.staging.clear()
+
+
+def _working_directory() -> str:
+    try:
+        return os.getcwd()
+    except OSError:  # It has been removed.
+        return ""
 
 
 def _variables(

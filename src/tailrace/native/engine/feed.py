@@ -14,6 +14,7 @@ from pathlib import Path
 from typing import Any
 
 from tailrace.bridge.arrays.blocks import checked_declaration
+from tailrace.bridge.arrays.statics import check_static_bytes
 from tailrace.bridge.particles.cutting import TalliedColumns
 from tailrace.datasets.openpmd_standard import at_start, shifts
 from tailrace.native.engine.bridge import STOP, EngineBridge
@@ -22,8 +23,7 @@ from tailrace.native.engine.steps import AdiosVariable, Chunk, SortedStep, witho
 from tailrace.protocol.arrays.declaration import Block, not_served
 from tailrace.protocol.arrays.labels import MOST_COORDINATES
 from tailrace.protocol.arrays.row_tallies import not_whole
-
-_FAULTS = {signal.SIGBUS, signal.SIGFPE, signal.SIGILL, signal.SIGSEGV}
+from tailrace.protocol.control.endings import UNSURE_FILE
 
 
 class Feed:
@@ -40,6 +40,8 @@ class Feed:
         """Whether the latest step was not skipped and its cluster is not lost, so that it is worth a wait."""
         self.latest_iteration: int | None = None
         """The program's own number for its latest output."""
+        self.awaits_stop = self.has_stopped = False
+        """Whether this rank has yet to send `StopSignal`, and whether it has."""
         self._settings, self._report = settings, report
         self._regular_iteration = number if first.iteration is None else first.iteration
         """The iteration of the latest output that was a step, or else of the first output."""
@@ -77,27 +79,26 @@ class Feed:
         terms = {
             "may_repeat": settings.may_repeat(first.iteration),
             "first_time": None if first.time is None else float(first.time),
-            "faults": self._stated_faults(),
+            **self._terms_of_leg(),
             "left_over": old_names,
             "steering": (STOP,) if settings.stop_signal else (),
         }
-        # As in tailrace_open, the bridge's threads start with the host's signals blocked.
-        host_mask = signal.pthread_sigmask(signal.SIG_BLOCK, signal.valid_signals() - _FAULTS)
-        try:
-            self.bridge = EngineBridge(
-                settings.address,
-                terms,
-                arrays=declared,
-                simulation=settings.simulation(),
-                rank=settings.rank,
-                size=settings.ranks,
-                put_timeout=settings.put_timeout,
-                buffer_bytes=settings.buffer_bytes,
-                first_step=number,
-            )
-        finally:
-            signal.pthread_sigmask(signal.SIG_SETMASK, host_mask)
-        if settings.rank == 0 and (stop_signal := settings.signal_to_stop()):
+        self.bridge = EngineBridge(
+            settings.address,
+            terms,
+            arrays=declared,
+            simulation=settings.simulation(),
+            launch=settings.launch(),
+            rank=settings.rank,
+            size=settings.ranks,
+            put_timeout=settings.put_timeout,
+            buffer_bytes=settings.buffer_bytes,
+            first_step=number,
+        )
+
+    def heed_stop(self) -> None:
+        if self._settings.rank == 0 and (stop_signal := self._settings.signal_to_stop()):
+            self.awaits_stop = True
             self.bridge.call_once_stopped(partial(self._stop_program, stop_signal))
 
     @property
@@ -151,11 +152,11 @@ class Feed:
             return
         # A code adds an output where it writes a checkpoint out of turn.
         follows_checkpoint = follows_irregular or settings.has_checkpoint(self._regular_iteration, iteration)
-        is_new_leg = self._go_to(step, iteration)
+        may_have_moved = self._go_to(step, iteration)
         if self._has_put and follows_checkpoint:
             self.bridge.mark_step_before()
         self._has_put = True
-        self._put(step, latest is None or is_new_leg, self._is_checkpoint(iteration))
+        self._put(step, latest is None or may_have_moved, self._is_checkpoint(iteration))
 
     def put_held(self) -> None:
         """The run is ending. A restart replaces a last output that is not regular."""
@@ -164,9 +165,9 @@ class Feed:
         if self._held:
             (iteration, step), self._held = self._held, None
             self.is_flowing &= self.bridge.has_cluster
-            self._go_to(step, iteration)
+            may_have_moved = self._go_to(step, iteration)
             self.bridge.mark_irregular()
-            self._put(step, is_patient=True, is_checkpoint=False)
+            self._put(step, may_have_moved, is_checkpoint=False)
 
     def _leave_out_held(self) -> None:
         assert self._held
@@ -186,34 +187,47 @@ class Feed:
         return self._step_offset + self._settings.step_at(iteration)
 
     def _go_to(self, step: SortedStep, iteration: int) -> bool:
-        """Brings the bridge to the output's step and blocks. Returns whether that has begun a new leg."""
+        """Brings the bridge to the output's step and blocks. Returns whether the blocks may have moved."""
         skipped_steps = self._number_of(iteration) - self.bridge.position
         may_have_moved = self._settings.may_redistribute(self._regular_iteration, iteration)
         self._regular_iteration = iteration
         self._leave_out_changed(step, may_have_moved)
         lost = step.faults.keys() & {*self._boxes, *self._species, *self.statics}
-        if is_new_leg := bool(lost) or may_have_moved or skipped_steps > 0:
-            self._latest_fault = step.faults[min(lost)] if lost else self._latest_fault
+        if is_unsure := step.unsure_files != self._unsure_files:
+            self._latest_fault = UNSURE_FILE
+        if may_have_moved or is_unsure or skipped_steps > 0 or not all(map(self._is_unread_value, lost)):
+            if lost and not is_unsure:
+                self._latest_fault = step.faults[min(lost)]
             declared = self._declaration(step)
             self._adopt(step)
-            self.bridge.redistribute_and_skip(declared, self._stated_faults(), skipped_steps)
+            self.bridge.redistribute_and_skip(declared, self._terms_of_leg(), skipped_steps)
             self._has_waited = False
         self._note_faults(step)
-        return is_new_leg
+        return may_have_moved
+
+    def _is_unread_value(self, name: str) -> bool:
+        """A single value is rank 0's alone, so the other ranks would not join a leg without it."""
+        if self._settings.ranks == 1 or self._boxes.get(name) != [((), ())]:
+            return False
+        self._wait_once(self._settings.step_wait)
+        return not self.bridge.wants(name)
 
     def _adopt(self, step: SortedStep) -> None:
         """From now on, each step must have the arrays and the blocks of this one."""
         self._note_faults(step)
         self._forms = _forms(replace(step, fields=step.fields | self.statics)) | self._forms
         self._boxes, self._species = self._boxes_in(step), set(step.particles)
+        self._unsure_files = step.unsure_files
 
     def _note_faults(self, step: SortedStep) -> None:
         if step.faults and self._settings.on_error == "raise":
             raise ValueError(next(iter(step.faults.values())))
         self._faults = step.faults | self._faults
 
-    def _stated_faults(self) -> dict[str, str] | None:
-        return dict(self._faults) if self._settings.on_error == "drop" else None
+    def _terms_of_leg(self) -> dict[str, Any]:
+        """The fields of its `Join` that may change from leg to leg."""
+        faults = dict(self._faults) if self._settings.on_error == "drop" else None
+        return {"faults": faults, "unsure_files": self._unsure_files}
 
     def _tell_of_faults(self) -> None:
         faults = self._faults | self.bridge.faults
@@ -225,6 +239,7 @@ class Feed:
             self._report(line)
 
     def _stop_program(self, stop_signal: signal.Signals) -> None:
+        self.awaits_stop, self.has_stopped = False, True
         if _is_handled(stop_signal):  # A program that is ending may have given its handlers up.
             self._report(f"an analysis stops the program with {stop_signal.name}")
             os.kill(os.getpid(), stop_signal)
@@ -287,12 +302,22 @@ class Feed:
     def _declaration(self, step: SortedStep) -> dict[str, Any]:
         """It leaves the fields out of the step that no bridge would take."""
         declared: dict[str, Any] = {}
+        self._leave_out_large_statics(step)
         for name, field in (step.fields | self.statics).items():
             with step.left_out_on_error(name):
                 if name not in step.faults:
                     declared |= checked_declaration({name: _unlisted(self._blocks(name, field))}, 0, 1)
         self.statics = {name: field for name, field in self.statics.items() if name in declared}
         return declared | {name: species.declaration for name, species in step.particles.items()}
+
+    def _leave_out_large_statics(self, step: SortedStep) -> None:
+        """Keeps the smallest static arrays, as far as one put has the time to copy them."""
+        sizes = {name: sum(chunk.values.nbytes for chunk in own.chunks) for name, own in self.statics.items()}
+        total_bytes = 0
+        for name in sorted(sizes.keys() - step.faults.keys(), key=lambda name: (sizes[name], name)):
+            total_bytes += sizes[name]
+            with step.left_out_on_error(name):
+                check_static_bytes(total_bytes, self._settings.put_timeout)
 
     def _blocks(self, name: str, field: AdiosVariable) -> list[Block]:
         units = {"": field.units} if field.units else {}

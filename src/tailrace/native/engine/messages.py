@@ -36,8 +36,8 @@ class Call(Struct, tag=True, tag_field="call"):
 
 class Open(Call):
     parameters: dict[str, str]
-    file: tuple[str, str]
-    """The names of the program's IO object and of the file that it opens."""
+    io: str
+    """The name of the program's IO object."""
     appends: bool
 
 
@@ -82,8 +82,11 @@ class VariableDefinition(Struct):
 class EndStep(Call):
     variables: dict[str, VariableDefinition]
     attributes: dict[str, Attribute]
-    is_explicit: bool
-    """Whether the program has begun or ended the step, and not only closed its file."""
+    file: str
+    """The name that the program has opened, which a plugin cannot learn earlier. It is empty if unknown."""
+    is_begun: bool
+    is_ended: bool
+    """Whether the program has called `BeginStep`, and `EndStep`. It may only have closed its file."""
 
 
 class Close(Call):

@@ -1,6 +1,7 @@
 """The step of a program that calls ADIOS2 itself. Its arrays have the names of its variables."""
 
 from dataclasses import replace
+from itertools import islice
 
 from tailrace.bridge.particles.declaration import Particles
 from tailrace.native.engine.messages import GLOBAL_ARRAY, GLOBAL_VALUE, LOCAL_VALUE
@@ -22,7 +23,7 @@ def read_step(output: AdiosStep, settings: Settings) -> SortedStep:
         raise ValueError("without openPMD each step is an iteration, so leave the parameter Interval out")
     step = SortedStep(time=_time(output, settings) if settings.rank == 0 else None)
     step.arrays = {name: name for name in output.variables}
-    for name in listed(settings.particles):
+    for name in _species_names(output, settings):
         step.arrays |= {path: name for path in output.variables if path.startswith(f"{name}/")}
         with step.left_out_on_error(name):
             step.particles[name] = _species(name, output, settings)
@@ -30,7 +31,7 @@ def read_step(output: AdiosStep, settings: Settings) -> SortedStep:
         # Many programs put a single value on every rank. As in a file, rank 0's is the one that counts.
         if not variable.chunks or (variable.kind == GLOBAL_VALUE and settings.rank != 0):
             continue
-        if matches(name, settings.ignore) or matches(name, settings.particles):
+        if matches(name, settings.ignore) or step.arrays[name] != name or name in step.particles:
             continue
         if variable.kind == GLOBAL_VALUE:
             variable = replace(variable, chunks=variable.chunks[-1:])
@@ -46,6 +47,16 @@ def read_step(output: AdiosStep, settings: Settings) -> SortedStep:
             continue
         step.fields[name] = replace(variable, units=_units(name, output))
     return step
+
+
+def _species_names(output: AdiosStep, settings: Settings) -> list[str]:
+    """A pattern stands for the outermost groups that fit it. A plain name counts even without variables."""
+    names = [name for name in listed(settings.particles) if "*" not in name]
+    patterns = ",".join(name for name in listed(settings.particles) if "*" in name)
+    for path in output.variables if patterns else ():
+        groups = (path[:end] for end, letter in enumerate(path) if letter == "/")
+        names += islice((group for group in groups if group and matches(group, patterns)), 1)
+    return [*dict.fromkeys(names)]
 
 
 def _time(output: AdiosStep, settings: Settings) -> float | None:

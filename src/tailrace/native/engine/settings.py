@@ -9,7 +9,7 @@ from typing import Annotated, Literal
 
 import msgspec
 
-from tailrace.bridge.launch import process_in_launch
+from tailrace.bridge.launch import find_launch, process_in_launch
 from tailrace.bridge.names import stated_names
 from tailrace.protocol.wire.documents import PUT_TIMEOUT_S
 
@@ -63,6 +63,14 @@ class Settings(msgspec.Struct, rename="pascal", frozen=True):
     def simulation(self) -> str:
         """Each output is a simulation of its own to a cluster, and so a member of its own to a pool."""
         return ".".join(filter(None, (stated_names(None, None, None).simulation, self.output)))
+
+    def launch(self) -> str | None:
+        """The launch's id, if the ranks are its first few processes. A bridge takes them for whole then."""
+        process, processes = process_in_launch()
+        if process != self.rank or not processes or processes <= self.ranks:
+            return None
+        launch_id, place = find_launch(stated_names(None, None, None), process, processes, None)
+        return None if place.is_ambiguous or place.is_lone_process else launch_id
 
     def is_regular(self, iteration: int) -> bool:
         """A code that writes its initial values does so at iteration 0, whatever its other outputs."""

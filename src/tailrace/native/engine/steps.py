@@ -68,6 +68,8 @@ class SortedStep:
     """The program's own number for the step, if it tells one."""
     faults: dict[str, str] = field(default_factory=dict)
     """Why some fields and species are not among the others."""
+    unsure_files: int = 0
+    """As in `Join`. A new count needs a new leg, in which the cluster compares the ranks' counts."""
 
     def leave_out(self, name: str, fault: str) -> None:
         self.faults.setdefault(name, fault)

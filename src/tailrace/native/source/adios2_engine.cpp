@@ -120,7 +120,7 @@ class Engine : public adios2::plugin::PluginEngineInterface {
         }
         try {
             send("Open", {{"parameters", object(parameters)},
-                          {"file", json(std::vector<std::string>{io.Name(), name})},
+                          {"io", json(io.Name())},
                           {"appends", mode == adios2::Mode::Append ? "true" : "false"}});
         } catch (const std::runtime_error &error) { // Python, which drops any other error, has not started.
             if (raises) throw;
@@ -137,13 +137,12 @@ class Engine : public adios2::plugin::PluginEngineInterface {
 
     size_t CurrentStep() const override { return steps; }
 
-    // If only a Put has opened the step, the program may not end one in which this rank has nothing to put.
-    void EndStep() override { end_step(has_begun_step || !has_puts); }
+    void EndStep() override { end_step(true); }
 
     void DoClose(int) override {
         // A file of one step needs neither BeginStep nor EndStep, and this rank may put nothing into it.
         if (has_begun_step || has_puts || (steps == 0 && !m_IO.AvailableVariables(true).empty()))
-            end_step(has_begun_step);
+            end_step(false);
         send("Close", {});
     }
 
@@ -165,12 +164,15 @@ class Engine : public adios2::plugin::PluginEngineInterface {
     size_t steps = 0;
     bool has_begun_step = false, has_puts = false, is_dropped = false;
 
-    void end_step(bool is_explicit) {
+    void end_step(bool is_ended) {
+        const bool is_begun = has_begun_step;
         has_begun_step = has_puts = false;
         steps++;
         send("EndStep", {{"variables", variables()},
                          {"attributes", attributes()},
-                         {"is_explicit", is_explicit ? "true" : "false"}});
+                         {"file", json(missing_calls::file_name())},
+                         {"is_begun", is_begun ? "true" : "false"},
+                         {"is_ended", is_ended ? "true" : "false"}});
     }
 
     template <class T> void put(adios2::Variable<T> variable, const T *data) {

@@ -1,9 +1,11 @@
-/* Gives the engine `Flush` and `BetweenStepPairs`, which ADIOS2 does not pass to a plugin.
+/* Gives the engine what ADIOS2 does not pass to a plugin: `Flush`, `BetweenStepPairs`, the `Put` of a struct,
+ * and the name of the file.
  *
  * The program talks to ADIOS2's class PluginEngine, whose table of virtual functions is an exported symbol.
  * Some of its entries are replaced. Each is found by the address that it holds, so no layout is assumed.
  * If anything is not found, or the table cannot be written, ADIOS2 stays as it is.
  */
+#include <adios2/cxx/Engine.h>
 #include <adios2/plugin/PluginEngineInterface.h>
 
 #include <dlfcn.h>
@@ -14,17 +16,22 @@
 #include <algorithm>
 #include <cstdint>
 #include <cstring>
+#include <string>
 #include <vector>
 
 namespace missing_calls {
 
 using BeginStep = adios2::StepStatus (*)(void *, adios2::StepMode, float);
 using EndStep = void (*)(void *);
+using Close = void (*)(void *, int);
 using Put = void (*)(void *, void *, const void *);
 using BetweenStepPairs = bool (*)(const void *);
 
 static BeginStep original_begin_step;
 static EndStep original_end_step;
+static Close original_close;
+/* The object of ADIOS2 whose `EndStep` or `Close` this thread has called last. */
+static thread_local void *ending_engine;
 /* Where an engine keeps the flag that `BetweenStepPairs` returns. */
 static size_t flag_offset;
 
@@ -36,8 +43,21 @@ static adios2::StepStatus begin_step(void *engine, adios2::StepMode mode, float 
 
 static void end_step(void *engine) {
     static_cast<bool *>(engine)[flag_offset] = false;
-    original_end_step(engine);
+    original_end_step(ending_engine = engine);
 }
+
+static void close(void *engine, int transport) { original_close(ending_engine = engine, transport); }
+
+/* Within `EndStep` or `Close`: the name that the program has opened. It is empty if ADIOS2 is unchanged. */
+static std::string file_name() {
+    adios2::Engine handle; // It holds only a pointer to that object.
+    static_assert(sizeof handle == sizeof ending_engine);
+    std::memcpy(static_cast<void *>(&handle), &ending_engine, sizeof handle);
+    return ending_engine ? handle.Name() : "";
+}
+
+/* No analysis can read a struct, so its `Put` only opens a step. */
+static void put_struct(void *engine, void *, const void *) { static_cast<bool *>(engine)[flag_offset] = true; }
 
 /* As in BP5, a `Put` opens a step. The table has two for each type, and each needs its own replacement. */
 template <int number> struct OpeningPut {
@@ -107,14 +127,20 @@ static void install(const char *library) {
 
     void **begins = entry_of("_ZN6adios26plugin12PluginEngine9BeginStepENS_8StepModeEf");
     void **ends = entry_of("_ZN6adios26plugin12PluginEngine7EndStepEv");
+    void **closes = entry_of("_ZN6adios26plugin12PluginEngine7DoCloseEi");
     void *is_between = dlsym(core, "_ZNK6adios24core6Engine16BetweenStepPairsEv");
-    if (begins == end || ends == end || !is_between) return;
+    if (begins == end || ends == end || closes == end || !is_between) return;
     if (!(flag_offset = find_flag(reinterpret_cast<BetweenStepPairs>(is_between)))) return;
     original_begin_step = reinterpret_cast<BeginStep>(*begins);
     original_end_step = reinterpret_cast<EndStep>(*ends);
+    original_close = reinterpret_cast<Close>(*closes);
+    *closes = reinterpret_cast<void *>(close);
     *begins = reinterpret_cast<void *>(begin_step);
     *ends = reinterpret_cast<void *>(end_step);
     replace_puts<48>(table, end); // ADIOS2 2.13 has 30.
+    for (const char *name : {"_ZN6adios24core6Engine15DoPutStructSyncERNS0_14VariableStructEPKv",
+                             "_ZN6adios24core6Engine19DoPutStructDeferredERNS0_14VariableStructEPKv"})
+        if (void **entry = entry_of(name); entry != end) *entry = reinterpret_cast<void *>(put_struct);
 #endif
 }
 

@@ -10,6 +10,10 @@ from typing import Literal, TypeAlias
 from msgspec import Struct
 
 RunEnding: TypeAlias = Literal["closed", "aborted", "unconfirmed"]
+UNSURE_FILE = (
+    "only some ranks have put something into a file, so they disagree on whether it is a step: "
+    "call BeginStep and EndStep on all ranks, in each file that holds one"
+)
 
 
 class EndReason(Struct, frozen=True, array_like=True, gc=False):

@@ -80,6 +80,8 @@ class Run(Struct, frozen=True):
     """As in `Join`."""
     accepted_before: int = 0
     """For a sequel: how many of its steps the runs before it have accepted. It passes those over."""
+    is_paced: bool = False
+    """As in `Join`."""
 
     @property
     def counts_before(self) -> EarlierLegs:

@@ -32,8 +32,8 @@ MOST_UNHEARD = 512
 
 
 class Admission:
-    def __init__(self, run_state: RunState) -> None:
-        self._run_state = run_state
+    def __init__(self, run_state: RunState, is_paced: bool = False) -> None:
+        self._run_state, self._is_paced = run_state, is_paced
         self.progress: ProgressReport | None = None
         """The latest progress report of this epoch, or None before the first."""
         self.ledger, self._planned = Ledger(), Budget()
@@ -360,6 +360,10 @@ class Admission:
         self._run_state = replace(self.run_state, schedule=schedule, next_offer=offering.next_id)
 
     def _suspend(self, hung: Collection[int]) -> None:
+        if self._is_paced:  # Such a run waits for its highest priority, so nobody there skips a step.
+            top = max((job.priority for job in self._running), default=0)
+            awaited = (job for job in self._running if job.priority == top)
+            hung = set(hung).difference(pipeline.id for job in awaited for pipeline in job.pipelines)
         self._run_state = leases.suspend(self.run_state, hung, self._running, self.budget)
 
 

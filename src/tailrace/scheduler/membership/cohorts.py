@@ -9,6 +9,7 @@ from typing import NamedTuple, TypeAlias
 
 from tailrace.protocol.arrays.assembly import assemble_packed
 from tailrace.protocol.arrays.declaration import faults_of, name_ranks
+from tailrace.protocol.control.endings import UNSURE_FILE
 from tailrace.protocol.state.legs import NO_LEG, Leg
 from tailrace.protocol.state_machine import Link
 from tailrace.protocol.wire.documents import Run
@@ -131,6 +132,8 @@ def line_up(joins: list[Join], roll: Roll) -> list[Join] | Wait:
         )
     if sides := _disagreement(ordered, "redistributions"):  # The slower ranks may yet catch up.
         return Wait(f"all ranks to call redistribute equally often; the count is {sides}")
+    if _disagreement(ordered, "unsure_files"):
+        return Wait(UNSURE_FILE, fatal=True)
     return ordered
 
 
@@ -174,4 +177,5 @@ def make_run(ordered: list[Join]) -> Run | Wait:
         faults=None if faults is None else faults | faults_of(layouts),
         steering=ordered[0].steering,
         accepted_before=ordered[0].accepted,
+        is_paced=ordered[0].is_paced,
     )

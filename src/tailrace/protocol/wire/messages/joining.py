@@ -69,6 +69,10 @@ class Join(Message):
     """The only steering names that the simulation listens to. None stands for any."""
     accepted: Annotated[int, Meta(ge=0)] = 0
     """How many of its steps have been accepted so far, by whichever cluster."""
+    unsure_files: int = 0
+    """How many ADIOS2 files it has taken for a step, or for none, although other ranks may not have."""
+    is_paced: bool = False
+    """Whether it waits for the highest priority before each step, for however long that takes."""
 
 
 class Directions(Message):

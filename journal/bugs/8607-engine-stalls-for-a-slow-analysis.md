@@ -1,0 +1,27 @@
+# 8607: A slow analysis stalls the simulation at a pause in its outputs
+
+State: fixed. Harm: promise. Found by the tester of clients and connectors, a model.
+
+## How it showed
+
+With an analysis of 3 s a step, the step in which an unread array went missing took 25.7 s. A pause in the outputs made WarpX seven times slower.
+
+## Cause
+
+Every new leg had `FirstWait`, even one that the engine had begun by itself, and a leg's states wait for the backlog.
+
+## Fix
+
+Only a run's first step and one at `RedistributeInterval` have `FirstWait`. Any other has `StepWait`, and so has an irregular last output.
+
+## Test
+
+`test_the_program_goes_on_while_an_analysis_is_behind` in `tests/cluster/engine/test_engine_waits.py`.
+
+## Cost
+
+Without `StepWait` the first output after a pause is usually skipped, and later ones too until the states have caught up.
+
+## What did not work
+
+A pause without a leg was weighed. The ranks have voted for its steps, so those would be `lost`.

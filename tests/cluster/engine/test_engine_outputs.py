@@ -1,0 +1,173 @@
+"""Steps and arrays belong to the output that wrote them, however a program opens and closes its files."""
+
+import pytest
+
+import tailrace
+from tests.cluster.native.engine import submitted
+from tests.cluster.playing import published, values
+from tests.system import PATIENCE_S
+
+WRITE = """
+def new_io(name, **parameters):
+    own = adios.declare_io(name)
+    own.set_engine("plugin")
+    own.set_parameters(io.parameters() | parameters)
+    return own
+def write(stream, value, **more):
+    stream.begin_step()
+    for name, number in {"u": value, **more}.items():
+        stream.write(name, np.full(2, float(number)), [4], [2 * rank], [2])
+    stream.end_step()
+"""
+
+
+def peaks(arrays):
+    return {"peak": arrays["u"].max(axis=1)}
+
+
+@pytest.mark.parametrize(
+    ("second", "peak"), [('"./first"', 6), ('"second"', 1), ('os.chdir("case") or "first"', 1)]
+)
+def test_a_static_array_passes_only_to_the_same_file(second, peak, launch, client):
+    program = f"""
+os.makedirs("case", exist_ok=True)
+with adios2.Stream(io, "first", "a") as stream:
+    write(stream, 1, wall=5), write(stream, 1)
+with adios2.Stream(io, {second}, "a") as stream:
+    write(stream, 1), write(stream, 1)
+"""
+
+    def recipe(arrays):
+        return {"peak": (arrays["u"] + arrays.get("wall", 0)).max(axis=1)}
+
+    with submitted(client, recipe, f"static-{len(second)}") as job:
+        results = job.results("peak", timeout=PATIENCE_S)
+        launch(WRITE + program, 2, Static="wall").check_returncode()
+        assert [next(results).value for _ in range(4)] == [6, 6, peak, peak]
+
+
+SIDE_BY_SIDE = """
+with adios2.Stream(io, "fields", "w") as fields, adios2.Stream({}, "means", "w") as means:
+    for step in range(3):
+        write(fields, step), write(means, 100)
+"""
+IN_TURNS = """
+other = new_io("other")
+for step in range(3):
+    for own, name, value in (io, "fields", step), (other, "means", 100):
+        with adios2.Stream(own, name, "a") as stream:
+            write(stream, value)
+"""
+
+
+@pytest.mark.parametrize(
+    "program",
+    [SIDE_BY_SIDE.format('new_io("other")'), SIDE_BY_SIDE.format("io"), IN_TURNS],
+    ids=["two IOs", "one IO", "in turns"],
+)
+def test_a_second_output_is_refused_and_spoils_no_step_of_the_first(program, launch, client):
+    with submitted(client, peaks, f"second-{len(program)}") as job:
+        ended = launch(WRITE + program, 2)
+        assert values(published(job.latest())["peak"]) == [0, 1, 2]
+    assert ended.returncode == 0 and ended.stderr.count("its own name in Output") == 2
+
+
+@pytest.mark.parametrize(
+    ("steps", "output", "numbers"), [(1, "one", [0, 1]), (2, "one", [0, 1, 2, 3]), (2, "", [0, 1, 0, 1])]
+)
+def test_a_new_io_goes_on_from_the_last_only_under_its_name(steps, output, numbers, launch, client):
+    program = f"""
+for name in "ab":
+    with adios2.Stream(new_io(name), name, "w") as stream:
+        for step in range({steps}):
+            write(stream, 7)
+"""
+    with submitted(client, peaks, f"new-io-{steps}{output}") as job:
+        results = job.results("peak", timeout=PATIENCE_S)
+        launch(WRITE + program, 2, Output=output).check_returncode()
+        assert [next(results).step for _ in numbers] == numbers
+
+
+@pytest.mark.parametrize("files", [[[0, 1, 2, 3], [2, 3]], [[0], [1], [2], [3], [2], [3]]], ids=str)
+def test_a_new_first_step_is_believed(files, launch, client):
+    program = f"""
+for steps in {files}:
+    io.set_parameter("FirstStep", str(steps[0]))
+    with adios2.Stream(io, "unused", "w") as stream:
+        for step in steps:
+            write(stream, step)
+"""
+
+    def recipe(arrays):
+        return {"count": tailrace.scan(lambda count, _: (count + 1,) * 2, 0, arrays["u"].max(axis=1))}
+
+    with submitted(client, recipe, f"rollback-{len(files)}") as job:
+        results = job.results("count", timeout=PATIENCE_S)
+        launch(WRITE + program, 2, CheckpointInterval=4, FirstCheckpoint=1).check_returncode()
+        found = [(result.step, result.value) for result in (next(results) for _ in range(6))]
+    assert found == [(step, step + 1) for step in (0, 1, 2, 3, 2, 3)]
+
+
+FILES = """
+u = io.define_variable("u", np.zeros(2), [4], [2 * rank], [2])
+for file in range(5):
+    with io.open(str(file), Mode.Write) as engine:
+        is_odd = file == {odd}
+        if {begins} and not is_odd:
+            engine.begin_step()
+        start, count = (0, 4 * (rank == 0)) if is_odd and {moves} else (2 * rank, 2)
+        u.set_selection([[start], [count]])
+        if rank == 0 or not is_odd or {puts_empty}:
+            engine.put(u, np.full(count, float(file)), Mode.Sync)
+"""
+
+
+def halves(arrays):
+    return {"halves": arrays["u"][:, ::2]}
+
+
+@pytest.mark.parametrize("odd", [0, 2])
+def test_an_empty_block_makes_a_file_a_step(odd, launch, client):
+    program = FILES.format(odd=odd, begins=False, moves=True, puts_empty=True)
+    with submitted(client, halves, f"empty-block-{odd}") as job:
+        results = job.results("halves", timeout=PATIENCE_S)
+        launch(program, 2, RedistributeInterval=1).check_returncode()
+        assert [next(results).value.tolist() for _ in range(5)] == [[file] * 2 for file in range(5)]
+
+
+@pytest.mark.parametrize("odd", [0, 2])
+@pytest.mark.parametrize("moves", [False, True])
+@pytest.mark.parametrize("begins", [False, True])
+def test_a_file_that_is_a_step_only_on_some_ranks_joins_no_two_outputs(odd, moves, begins, launch, client):
+    program = FILES.format(odd=odd, begins=begins, moves=moves, puts_empty=False)
+    with submitted(client, halves, f"blank-{odd}-{moves}-{begins}") as job:
+        ended = launch(program, 2, **({"RedistributeInterval": 1} if moves else {}))
+        assert ended.returncode == 0 and "call BeginStep and EndStep on all ranks" in ended.stderr
+        if odd:
+            found = published(job.latest())["halves"]
+            assert all(
+                result.value.tolist() == [result.step] * 2 for result in found if result.status == "ok"
+            )
+
+
+def test_a_stop_reaches_a_program_that_has_closed_its_file_and_comes_once(launch, client):
+    program = """
+import signal
+signals = []
+signal.signal(signal.SIGUSR1, lambda *_: signals.append(1))
+for opening in range(3):
+    with adios2.Stream(io, "unused", "a") as stream:
+        write(stream, opening), write(stream, opening)
+    while rank == 0 and opening == 1 and not signals:
+        time.sleep(0.01)
+print(rank, len(signals))
+"""
+
+    def recipe(arrays):
+        return {"stop": tailrace.steer("stop", arrays["u"].max(axis=1) > 0.5)}
+
+    with submitted(client, recipe, "reopened-stop") as job:
+        ended = launch(WRITE + program, 2, StopSignal="USR1")
+        published(job.latest())
+        assert job.latest().ending == "closed"
+    assert sorted(ended.stdout.splitlines()) == ["0 1", "1 0"], ended.stderr
