@@ -193,7 +193,7 @@ class Bridge:
     def wait_for_analysis(self, timeout: float | None = 60) -> bool:
         """True once the next step is admitted. Raises ValueError if the ranks' declarations clash.
 
-        It returns False at once if another rank has skipped that step.
+        It returns False at once if another rank has skipped that step, or if every job starts after it.
         It releases earlier answers of `wants` for the next step, so ask again afterwards.
         """
         self._check_process()

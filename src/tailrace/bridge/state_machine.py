@@ -25,6 +25,7 @@ from tailrace.protocol.arrays.declaration import Declaration, as_list
 from tailrace.protocol.arrays.shifts import Shift
 from tailrace.protocol.control import endings
 from tailrace.protocol.control.endings import NO_REASON, EndReason
+from tailrace.protocol.control.jobs import FOREVER
 from tailrace.protocol.control.run_state import Schedule
 from tailrace.protocol.state_machine import TICK_S, Ending, Link, Machine, Message, Payload
 from tailrace.protocol.timeouts import TIMEOUTS
@@ -112,7 +113,16 @@ class Rank(Machine):
         A lost one may have been replaced, and the new cluster's jobs would never get the step.
         """
         schedule, is_lost = self._schedule, self.session is None or self.session.links.lost
-        return self.position in schedule.admitted and not (self.closing or schedule.aborted or is_lost)
+        is_void = self.closing or schedule.aborted or is_lost or self._has_lost_its_readers
+        return self.position in schedule.admitted and not is_void
+
+    @property
+    def _has_lost_its_readers(self) -> bool:
+        """Whether the next step was admitted for jobs that are gone, and no other has taken it."""
+        schedule, step = self._schedule, self.position
+        is_unread = step < schedule.served_from and step in schedule.admitted and step not in schedule.leased
+        held = self.session and self.session.buffers.reserved.get(step)
+        return bool(is_unread and held and held.readers)
 
     @property
     def is_ready(self) -> bool:
@@ -124,8 +134,10 @@ class Rank(Machine):
 
     @property
     def is_passed_over(self) -> bool:
-        """Whether another rank has skipped the next step, so that it can never be admitted."""
+        """Whether no job can get the next step: another rank has skipped it, or all jobs start after it."""
         schedule = self._schedule
+        if self._has_lost_its_readers and schedule.served_from != FOREVER:
+            return True
         return schedule.is_past(self.position) and self.position not in schedule.admitted
 
     @property

@@ -131,6 +131,11 @@ class Schedule(Message):
     """A recipe is not ready for the first step yet, so `wait_for_analysis` waits a moment longer."""
     provisional: list[int] = []
     """The steps that no rank may accept yet, since all pipelines skip them if their particles lack room."""
+    served_from: int = 0
+    """The first step of any running job, or FOREVER while none has started.
+
+    An earlier step can be admitted for a job that has since been cancelled.
+    """
 
     @property
     def version(self) -> tuple[int, int]:

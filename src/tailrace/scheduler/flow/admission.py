@@ -220,7 +220,10 @@ class Admission:
         self._run_state = hangs.marked(self.run_state, self.hung)
         schedule = self.run_state.schedule
         preparing = self.newcomers.is_preparing(self.run_state, running, now)
-        self._run_state = replace(self.run_state, schedule=replace(schedule, preparing=preparing))
+        cursors = (self.run_state.cursors.get(pipeline.id) for job in running for pipeline in job.pipelines)
+        served_from = min((cursor.first for cursor in cursors if cursor), default=FOREVER)
+        schedule = replace(schedule, preparing=preparing, served_from=served_from)
+        self._run_state = replace(self.run_state, schedule=schedule)
         due = self._batcher.release(
             self.run_state, running, now, self._pace.steps_per_s(now), is_full=is_full
         )
