@@ -20,4 +20,4 @@ The sum follows one array's order, and took one element of the other from each c
 
 ## Cost
 
-The sum is still slow, but now in the bridge's thread, where it delays the step's results. See [the design](../sums-after-put.md#what-it-costs).
+The sum is still slow, but now in the bridge's thread, where it delays the step's results, and can cost a higher job steps. See [the design](../sums-after-put.md#what-it-costs).

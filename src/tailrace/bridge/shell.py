@@ -352,6 +352,9 @@ class RankShell(Shell[Rank]):
                 with self._lock:
                     self.machine.interrupt(put[0])
                 raise
+            if put[3].cut.has_sums and self.postponed:  # Sums take long, and a vote may be due meanwhile.
+                self._loop.call_soon(self.flush_soon)
+                return
 
     def _finish(
         self,
@@ -395,6 +398,8 @@ class RankShell(Shell[Rank]):
 
     def _send_piece_alone(self) -> bool:
         """Sends the latest step without a flush, if it needs none. Returns whether it did."""
+        if any(put[3].cut.has_sums for put in self.postponed.copy()):
+            return False
         self._finish_postponed()
         with self._lock:
             session, step = self.machine.session, self.machine.position - 1

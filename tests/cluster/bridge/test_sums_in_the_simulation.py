@@ -2,12 +2,16 @@
 
 import subprocess
 import sys
-from itertools import islice
+import threading
+from itertools import islice, pairwise
 
 import numpy as np
 import pytest
 
-from tests.system import PATIENCE_S
+import tailrace
+from tailrace.bridge.arrays.cutting import Cut
+from tailrace.bridge.state_machine import Rank
+from tests.system import PATIENCE_S, eventually
 
 RANK = """
 import sys
@@ -47,3 +51,25 @@ def test_a_rank_sums_without_mapping_any_code(cluster, client):
             rank.kill()
     for step, result in enumerate(islice(job.results("mean", start=0, timeout=PATIENCE_S), 6)):
         assert result.value == pytest.approx(np.full(64, 31.5 * step))
+
+
+def test_the_rank_votes_between_the_sums_of_a_burst_and_close_awaits_them_all(cluster, client, monkeypatch):
+    events, add_sums, advance = [], Cut.add_sums, Rank.advance
+    has_put = threading.Event()
+
+    def summing(*given):
+        assert has_put.wait(PATIENCE_S)
+        events.append("sum")
+        return add_sums(*given)
+
+    monkeypatch.setattr(Cut, "add_sums", summing)
+    monkeypatch.setattr(Rank, "advance", lambda *given: events.append("vote") or advance(*given))
+    block = tailrace.Block((64, 1 << 15), (0, 0), (64, 1 << 15), "float64")
+    with tailrace.Bridge(cluster.address, rank=0, size=1, arrays={"x": block}) as bridge:
+        job = client.submit({"mean": client.array("x", timeout=PATIENCE_S).mean(axis=(1, 2))})
+        eventually(lambda: {0, 1} <= set(bridge._machine._schedule.admitted))
+        for step in range(2):
+            bridge.put({"x": np.full(block.shape, float(step))}, wait=False)
+        has_put.set()
+    assert events.count("sum") == 2 and ("sum", "sum") not in pairwise(events)
+    assert [result.value for result in islice(job.results("mean", start=0, timeout=PATIENCE_S), 2)] == [0, 1]
