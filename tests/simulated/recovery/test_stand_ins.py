@@ -271,3 +271,16 @@ def test_a_job_does_not_go_on_killing_schedulers_for_ever(recovers_first):
     survivor = cluster.scheduler
     world.run(10)
     assert survivor.alive
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="bug 9002")
+def test_a_cluster_that_reaches_only_the_log_leaves_the_lead_to_its_replacement():
+    story = Story(workers=3, has_stand_ins=True)
+    world, cluster = story.world, story.cluster
+    old = [cluster.scheduler, *cluster.workers]
+    world.cuts |= both_ways(old, story.simulation.nodes)
+    world.run(20)
+    cluster.restart_scheduler(lost_timeout_ticks=160)
+    cluster.add_worker()
+    world.cuts |= both_ways(old, [started := cluster.scheduler, cluster.workers[-1]])
+    assert world.run(LONG_S, lambda: started.machine.placement.run)
