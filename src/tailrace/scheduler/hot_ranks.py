@@ -103,10 +103,10 @@ class HotRanks:
 
     def _have_room(self, placement: Placement) -> list[bool]:
         """For each priority that reads particles, from the highest down: whether they fit on every worker."""
-        readers = (claim for claim in self._registry.demand().claims if claim.spec.reads_particles)
-        depths = [(claim.priority, claim.spec.depth) for claim in readers]
+        claims = self._registry.demand().claims
+        readers = particle_rooms.readers_among([(claim.priority, claim.spec) for claim in claims])
         workers = range(len(placement.members))
-        rooms = [particle_rooms.of_worker(placement, worker, depths).sizes for worker in workers]
+        rooms = [particle_rooms.of_worker(placement, worker, readers).sizes for worker in workers]
         verdicts = []
         for priority in sorted(rooms[0], reverse=True):
             needed = Counter[int]()

@@ -65,10 +65,7 @@ def divide(limit_bytes: int | None) -> Shares:
 
 
 def particle_room(limit_bytes: int | None, priorities_above: int = 0) -> int:
-    """What a worker has for one priority's particles beyond the offers' grants, with second copies.
-
-    It halves with each higher priority that reads particles, so that any number of them fit.
-    """
+    """The most that a worker has for one priority's particles, with second copies. See `particle_rooms`."""
     return int(PARTICLE_SHARE * divide(limit_bytes).data_bytes) >> priorities_above
 
 

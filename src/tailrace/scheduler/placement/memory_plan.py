@@ -5,8 +5,8 @@ and as it would lie after the loss of a failure group. The rest floats, and `flo
 """
 
 import dataclasses
-from collections import Counter
-from collections.abc import Collection, Iterable, Sequence
+from bisect import bisect_left
+from collections.abc import Collection, Iterable, Iterator, Sequence
 from dataclasses import dataclass, field
 from functools import partial
 from math import ceil, inf
@@ -14,7 +14,7 @@ from math import ceil, inf
 import numpy as np
 from msgspec.structs import replace
 
-from tailrace.protocol.control import memory
+from tailrace.protocol.control import memory, particle_rooms
 from tailrace.protocol.control.by_partition import Amounts
 from tailrace.protocol.control.jobs import COORDINATOR, FOREVER, MOST_STEPS, AnalysisSpec
 from tailrace.protocol.control.placement import PEEK_PRIORITY, Placement
@@ -51,6 +51,8 @@ UNPLANNED_VALUE_BYTES = 1 << 20
 MAX_LAG = 512
 PRINTED_BYTES = 100_000
 """Refusals print sizes in multiples of this."""
+LARGEST_LIMIT_BYTES = 10**15
+"""No refusal names a limit beyond this."""
 
 
 class Reservations:
@@ -69,20 +71,8 @@ class Reservations:
         """By job id: the room for what does not depend on a backlog, such as state and static arrays."""
         for job, sizes in demand.kept_by_jobs:
             self.fixed[job] = self.fixed.get(job, self.nothing) + loads.of_ranks(sizes)
-        # The jobs of one priority share a room for particles, and the oldest of them is charged for it.
-        oldest_readers: dict[int, int] = {}
-        for job, priority in sorted(
-            (claim.job, claim.priority) for claim in demand.claims if claim.spec.reads_particles
-        ):
-            oldest_readers.setdefault(priority, job)
-        counts = Counter(claim.priority for claim in demand.claims if claim.spec.reads_particles)
-        for earlier, (priority, job) in enumerate(oldest_readers.items()):
-            rooms = np.array([memory.particle_room(limit, earlier) for limit in loads.limits])
-            served = np.bincount(placement.standbys, minlength=len(rooms)).clip(min=1)
-            # Half is for its own ranks, and each worker that it stands by for may send it an equal part.
-            self.fixed[job] += rooms // 2 + rooms // (1 + served) * served
-            if counts[priority] > 1:  # One reader may hang with a full room, and the others go on beside it.
-                self.fixed[job] += rooms // 2
+        for job, sizes in _particle_rooms(demand.claims, loads.limits):
+            self.fixed[job] = self.fixed[job] + sizes
         self.tasks_by_job: dict[int, Load] = {}
         self.at_once = {claim.pipeline: self._steps_at_once(claim.spec) for claim in demand.claims}
         """By pipeline: how many steps its executors may have under way."""
@@ -154,10 +144,10 @@ class Reservations:
         loads = self.loads
         if not loads.fit(self.tasks, loads.tasks):
             worker = int(np.where(loads.working, loads.tasks - self.tasks[AFTER_LOSS], np.inf).argmin())
-            return (
-                f"{self._limit_in_words(worker)}: its {len(self.at_once)} executors would need "
-                f"{_mb(self.tasks[AFTER_LOSS, worker])}, and have {_mb(loads.tasks[worker])}. "
-                f"{self._way_out()}"
+            return self._refusal(
+                worker,
+                f"its {len(self.at_once)} executors would need {_mb(self.tasks[AFTER_LOSS, worker])}, "
+                f"and have {_mb(loads.tasks[worker])}",
             )
         if loads.fit(self.reserved, self.capacity):
             return ""
@@ -166,11 +156,11 @@ class Reservations:
         data_bytes = (self.reserved + self.results)[tightest]
         step_bytes = sum(self.steps.values(), self.nothing)[tightest]
         particles = "particles, " * any(claim.spec.reads_particles for claim in self.demand.claims)
-        return (
-            f"{self._limit_in_words(worker)}: "
+        return self._refusal(
+            worker,
             f"it would reserve {_mb(step_bytes)} for steps and lags, and {_mb(data_bytes - step_bytes)} for "
             f"{particles}state, static arrays and results, with second copies and cover for a lost "
-            f"{loads.loss}. {self._way_out()}"
+            f"{loads.loss}",
         )
 
     def shortfall_beside(self, task_bytes: int) -> str:
@@ -184,30 +174,48 @@ class Reservations:
             "jobs which are between two programs. Raise the workers' --memory-limit."
         )
 
-    def _limit_in_words(self, worker: int) -> str:
-        needed, present = _mb(self._sufficient_limit()), _mb(self.loads.limits[worker])
-        return f"a worker would need a memory limit of {needed} and has {present}"
+    def _refusal(self, worker: int, figures: str) -> str:
+        present = _mb(self.loads.limits[worker])
+        if (needed_bytes := self._sufficient_limit()) is None:
+            return f"no memory limit would do. A worker has {present}: {figures}. Use fewer priorities."
+        return (
+            f"a worker would need a memory limit of {_mb(needed_bytes)} and has {present}: {figures}. "
+            f"{self._way_out()}"
+        )
 
-    def _sufficient_limit(self) -> int:
-        """A limit that would do for the workers that have too little, or 0 if none has.
+    def _sufficient_limit(self) -> int | None:
+        """A limit that would do for the workers that have too little, or None if there is no such limit.
 
-        With more memory an analysis runs more steps at once, and so reserves more. So the limit is tried out.
+        With more memory an analysis runs more steps at once, and the rooms for particles grow. So limits are
+        tried out in growing strides, and the last stride is searched for the least.
         """
+        least_bytes = limit_bytes = self._needed_limit()
+        stride_bytes = PRINTED_BYTES
+        while needed_bytes := self._raised_to(limit_bytes)._needed_limit():
+            least_bytes, limit_bytes = needed_bytes, max(needed_bytes, limit_bytes + stride_bytes)
+            stride_bytes *= 2
+            if limit_bytes > LARGEST_LIMIT_BYTES:
+                return None
+        limits = range(least_bytes, limit_bytes, PRINTED_BYTES)
+        place = bisect_left(limits, True, key=lambda limit: not self._raised_to(limit)._needed_limit())
+        return least_bytes + place * PRINTED_BYTES
+
+    def _needed_limit(self) -> int:
+        """A limit that holds these very reservations, or 0 if every worker's does."""
         results = np.where(self.results > 0, self.results + self.loads.results, 0)
         limit_for = partial(memory.limit_for, keeps_task_share=_keeps_task_share(self.demand.claims))
         parts = self.reserved, self.tasks, results, self.overhead
         needs = map(limit_for, *(load[AFTER_LOSS].tolist() for load in parts))
         workers = zip(needs, self.loads.limits, self.loads.working, strict=True)
         unmet = [need for need, limit, is_working in workers if is_working and need >= limit]
-        if not unmet:
-            return 0
-        limit_bytes = (int(max(unmet)) // PRINTED_BYTES + 1) * PRINTED_BYTES
+        return (int(max(unmet)) // PRINTED_BYTES + 1) * PRINTED_BYTES if unmet else 0
+
+    def _raised_to(self, limit_bytes: int) -> "Reservations":
         members = [
             replace(member, memory_limit_bytes=max(limit_bytes, member.memory_limit_bytes or 0))
             for member in self.placement.members
         ]
-        raised = Reservations(replace(self.placement, members=members), self.demand)
-        return raised._sufficient_limit() or limit_bytes
+        return Reservations(replace(self.placement, members=members), self.demand)
 
     def _way_out(self) -> str:
         if Reservations(self.placement, self.demand, LeastLoads).fit(AFTER_LOSS):
@@ -276,6 +284,15 @@ class Reservations:
                 3 * spec.manifest.nbytes // max(1, min(len(self.loads.limits) - 1, len(spec.manifest.needs)))
             )
         return self._renewed(spec, 1) + own_bytes
+
+
+def _particle_rooms(claims: Sequence[Claim], limits: Sequence[int]) -> Iterator[tuple[int, list[int]]]:
+    """Each priority's first job that reads particles, and by worker what their shared room reserves."""
+    if readers := particle_rooms.readers_among([(claim.priority, claim.spec) for claim in claims]):
+        firsts = {claim.priority: claim.job for claim in reversed(claims) if claim.spec.reads_particles}
+        rooms = {limit: [*particle_rooms.at_limit(limit, readers)] for limit in set(limits)}
+        for above, own in enumerate(readers):
+            yield firsts[own.priority], [rooms[limit][above].reserved_bytes for limit in limits]
 
 
 def working_bytes(claims: Sequence[Claim], idle: Iterable[tuple[int, int]] = ()) -> int:

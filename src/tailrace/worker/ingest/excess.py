@@ -52,8 +52,8 @@ class _Rooms:
             for pipeline, analysis in view.analyses.items()
             if analysis.spec.reads_particles
         }
-        depths = [(priority, view.pipelines[n].depth) for n, priority in self._priorities.items()]
-        self.sizes, self.copied_sizes = particle_rooms.of_worker(view.placement, view.me, depths)
+        readers = particle_rooms.readers_among([(own.priority, own.spec) for own in view.analyses.values()])
+        self.sizes, self.copied_sizes = particle_rooms.of_worker(view.placement, view.me, readers)
         self.taken_bytes = 0
         self._by_priority, self._backlogs, self._by_reader = (Counter[int]() for _ in range(3))
         """A tile counts in full for each priority and reader that needs it. Backlogs are by priority too."""
