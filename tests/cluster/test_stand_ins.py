@@ -82,6 +82,18 @@ def test_a_client_that_was_given_an_address_finds_a_scheduler_on_a_new_port(clus
             assert_flows(submit(client, "after"), put, 3)
 
 
+def test_a_worker_can_be_added_while_a_stand_in_leads(cluster):
+    address = cluster.scheduler.address
+    eventually(lambda: stand_ins(cluster))
+    cluster.scheduler.kill()
+    await_leader_other_than(cluster, address)
+    added = cluster.add_worker()
+    with tailrace.Client(cluster.address) as client:
+        assert {worker.address: worker.state for worker in client.status().workers}[
+            added.address
+        ] == "serving"
+
+
 def test_stop_names_a_worker_that_has_only_just_fallen_silent(cluster, caplog):
     with tailrace.Client(cluster.address) as client:
         names = {worker.address: worker.name for worker in client.status().workers}

@@ -93,7 +93,9 @@ class LocalCluster(Closable):
         self.scheduler = self._start_scheduler(0)
         atexit.register(self.close)
         try:
-            self._await([self._start_worker() for _ in range(workers)])
+            started = [self._start_worker() for _ in range(workers)]
+            self._await_scheduler()
+            self._await_workers(started, self.scheduler)
         except BaseException:
             self.close()
             raise
@@ -103,14 +105,14 @@ class LocalCluster(Closable):
     def add_worker(self, machine: str | None = None, rack: str | None = None) -> Process:
         """Returns once it serves. It counts as being on that `machine` and in that `rack`."""
         worker = self._start_worker(machine, rack)
-        self._await([worker])
+        self._await_workers([worker])
         return worker
 
     def restart_scheduler(self) -> None:
         """Kills the scheduler, and starts another at the same address, which takes over from any stand-in."""
         self.scheduler.kill()
         self.scheduler = self._start_scheduler(self._port)
-        self._await([])
+        self._await_scheduler()
 
     def close(self) -> None:
         if os.getpid() != self._owner:  # A forked child is leaving, and its parent goes on.
@@ -136,14 +138,19 @@ class LocalCluster(Closable):
     def _is_scheduler_announced(self) -> bool:
         return Path(self.address).exists() and contact.read(self.address).address == self.scheduler.address
 
-    def _await(self, workers: list[Process]) -> None:
+    def _await_scheduler(self) -> None:
         deadline = time.monotonic() + START_TIMEOUT_S
         while not self._is_scheduler_announced() and time.monotonic() < deadline:
             self.scheduler.check()
             time.sleep(TICK_S / 5)
+        Client(self.address).close()
+
+    def _await_workers(self, workers: list[Process], *started_too: Process) -> None:
+        """Only the processes that have just been started must live, since a stand-in may lead."""
+        deadline = time.monotonic() + START_TIMEOUT_S
         with Client(self.address) as client:
             while workers:
-                for process in (self.scheduler, *workers):
+                for process in (*started_too, *workers):
                     process.check()
                 serving = {worker.address for worker in client.status().workers if worker.state == "serving"}
                 if len(serving) >= len(workers) and all(worker.address in serving for worker in workers):
