@@ -71,8 +71,8 @@ class Reservations:
         """By job id: the room for what does not depend on a backlog, such as state and static arrays."""
         for job, sizes in demand.kept_by_jobs:
             self.fixed[job] = self.fixed.get(job, self.nothing) + loads.of_ranks(sizes)
-        for job, sizes in _particle_rooms(demand.claims, loads.limits):
-            self.fixed[job] = self.fixed[job] + sizes
+        for job, rooms in _particle_rooms(demand.claims, loads.limits):
+            self.fixed[job] = self.fixed[job] + rooms
         self.tasks_by_job: dict[int, Load] = {}
         self.at_once = {claim.pipeline: self._steps_at_once(claim.spec) for claim in demand.claims}
         """By pipeline: how many steps its executors may have under way."""
