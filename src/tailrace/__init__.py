@@ -9,6 +9,7 @@ from typing import TYPE_CHECKING
 __version__ = "0.8.0"
 
 if TYPE_CHECKING:
+    from tailrace import analyses as analyses
     from tailrace.analyses.alerts import alert as alert
     from tailrace.analyses.averages import time_average as time_average
     from tailrace.analyses.derivatives import derivative as derivative
@@ -86,6 +87,8 @@ __all__ = list(_MODULES)
 
 
 def __getattr__(name: str) -> object:
+    if name == "analyses":  # It has the types of the built-in analyses' values.
+        return import_module("tailrace.analyses")
     if name not in _MODULES:
         raise AttributeError(f"module 'tailrace' has no attribute {name!r}")
     return getattr(import_module(f"tailrace.{_MODULES[name]}"), name)
