@@ -31,7 +31,7 @@ If the scheduler and most machines pause for over 20 s, the rest now replace the
 
 ## What is left
 
-`halves` is open: `tests/known/cases/leads/nobody_goes_on_unattended.py` is an expected failure.
+`halves` is open: `tests/known/cases/nobody_goes_on_unattended.py` is an expected failure.
 
 No safe rule keeps the promise in every such cut. When half of the machines fall silent, the scheduler's half must publish the accepted steps that it still has, since the others may be dead.
 It cannot know which half the next simulation will reach. And once one half has published, the other cannot until they meet: `test_a_machine_that_goes_on_alone_stops_the_other_for_as_long_as_they_are_apart` in `tests/model` shows that.

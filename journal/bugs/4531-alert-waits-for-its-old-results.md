@@ -14,7 +14,7 @@ None has landed.
 
 ## Test
 
-`tests/known/cases/leads/alert_waits_for_its_old_results.py`, as an expected failure.
+`tests/known/cases/alert_waits_for_its_old_results.py`, as an expected failure.
 
 ## Why no safe rule lets it go on
 

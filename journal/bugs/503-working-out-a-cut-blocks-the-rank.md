@@ -29,7 +29,7 @@ The test of 502. In the case the alert now skips none of 87 steps.
 With a step every 10 ms and the work drawn out to 1.5 s, an alert skipped 22 to 39 steps in ten runs before, and none in ten after.
 With a step every 4 ms and 8,000 real probes, it skipped 155 and 178 steps before, and 103 and 104 after. In one more run, all 95 skips came before the work began.
 
-`tests/known/cases/leads/many_probes_cost_an_alert_steps.py` shows what remains, by chance. The alert skipped 33 and 37 steps in 2 of 6 runs, and none in 4 runs of the control.
+`tests/known/cases/many_probes_cost_an_alert_steps.py` shows what remains, by chance. The alert skipped 33 and 37 steps in 2 of 6 runs, and none in 4 runs of the control.
 
 ## Cost
 

@@ -25,7 +25,7 @@ and would pass `buffer_bytes` if the burst stayed meanwhile. The simulation's me
 ## Test
 
 `test_a_rank_that_has_refused_a_burst_leaves_room_for_the_next_however_late_it_comes` in `tests/unit/bridge/test_particle_tiles.py`. It fails without the fix.
-`tests/known/cases/leads/burst_of_particles_is_skipped.py` shows what is left, as an expected failure.
+`tests/known/cases/burst_of_particles_is_skipped.py` shows what is left, as an expected failure.
 
 ## Cost
 

@@ -4,16 +4,12 @@ One job has a window of four steps. Expected: it fills again after the first ski
 have no cap.
 """
 
-import os
-import sys
 import time
 
 import numpy as np
 from common import CONTROL, cleanup, read, run
 
 import tailrace
-
-sys.path.insert(0, os.environ["TAILRACE_REPO"])
 from tests.promises.harness.network import Network
 from tests.promises.harness.unattended import UnattendedSite
 

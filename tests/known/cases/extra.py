@@ -1,4 +1,4 @@
-"""Additions to common.py: a cluster of the released commands, and ranks that are processes of their own."""
+"""Additions to common.py: a cluster of the commands, and ranks that are processes of their own."""
 
 import os
 import pickle
@@ -9,7 +9,7 @@ import time
 os.environ["OPENBLAS_NUM_THREADS"] = "1"
 
 import numpy as np
-from common import cleanup, kill, start, until
+from common import cleanup, start, until
 
 import tailrace
 
@@ -20,7 +20,7 @@ def variant(*names):
 
 
 class Cluster:
-    """`tailrace scheduler` and `tailrace worker`, started in the folder. They end with the `with` block or the case."""  # noqa: E501
+    """`tailrace scheduler` and `tailrace worker`, started in the folder. They end with the case."""
 
     count = 0
 
@@ -36,8 +36,8 @@ class Cluster:
         for _ in range(workers):
             self.add_worker()
 
-    def add_worker(self):
-        options = "--memory-limit", self.memory, "--machine", f"m{len(self.workers)}"
+    def add_worker(self, machine=None):
+        options = "--memory-limit", self.memory, "--machine", machine or f"m{len(self.workers)}"
         self.workers.append(
             self.start("worker", self.address, *options, log="cluster.log", machine=options[-1])
         )
@@ -57,32 +57,10 @@ class Cluster:
         )
         return client
 
-    def keep(self, *arguments, recipe="edge.py"):
-        """Starts the recorder, and waits until it records or has ended."""
-        before = said(self.folder).count("Recording job")
-        recorder = self.start("submit", self.address, recipe, "--keep", "kept", *arguments)
-        until(lambda: said(self.folder).count("Recording job") > before or recorder.poll() is not None)
-        return recorder
-
-    def __enter__(self):
-        return self
-
-    def __exit__(self, *exception):
-        for process in (*self.workers, self.scheduler):
-            kill(process)
-
-
-def said(folder, log="commands.log"):
-    return (folder / log).read_text() if (folder / log).exists() else ""
-
 
 def block(shape=(8,), start=None, size=None, dtype="f8", **options):
     """A declaration for `Rank`. By default the block is the whole array."""
     return "Block", (shape, start or (0,) * len(shape), size or shape, dtype), options
-
-
-def particles(**columns):
-    return "Particles", (columns,), {}
 
 
 RANK = """
@@ -131,41 +109,6 @@ class Rank:
             time.sleep(1 if step in marks else 0.05)
 
 
-def batch_job(
-    folder,
-    steps,
-    arrays=None,
-    python=sys.executable,
-    recipe="edge.py",
-    variables=None,
-    memory="1GB",
-    workers=2,
-    **options,
-):
-    """A new cluster, a recorder, and a run with a checkpoint at its end. Returns whether the recipe was taken."""  # noqa: E501
-    if variables is None:
-        variables = {}
-    with Cluster(folder, workers, memory, python, **variables) as cluster:
-        recorder = cluster.keep(recipe=recipe)
-        rank = Rank(cluster.address, arrays, python, first_step=steps[0])
-        until(lambda: recorder.poll() is not None or rank.wait_for_analysis(1))
-        if recorder.poll() == 1:
-            return False
-        assert rank.wait_for_analysis(1), said(folder)
-        rank.play(steps, **{"marks": steps[-1:]} | options)
-        rank.close()
-        assert recorder.wait(90) == 0, said(folder)
-        return True
-
-
-def rows(folder, analysis, field="value"):
-    """By step: the recorded (status, value, since, reason)."""
-    data = tailrace.open_results(folder / "kept")[analysis]
-    values = data[field].values.tolist() if field in data else [None] * data.sizes["step"]
-    columns = data.status.values.tolist(), values, data.since.values.tolist(), data.reason.values.tolist()
-    return dict(zip(data.step.values.tolist(), zip(*columns, strict=False), strict=False))
-
-
 def total(x, **options):
     """The sum of all that its state has taken in."""
     return tailrace.scan(lambda total, now: (total + now,) * 2, 0.0, x, **options)
@@ -179,21 +122,6 @@ def up_to(job, analysis, last, timeout=60):
         if result.step >= last:
             break
     return found
-
-
-def new_signs(result):
-    """The fields of a result that api.md does not yet list, and that are set. A fix may name a gap in one."""
-    listed = "step", "time", "status", "value", "reason", "run", "shift", "since"
-    fields = {name: getattr(result, name) for name in dir(result) if name[0] != "_" and name not in listed}
-    return {name: value for name, value in fields.items() if not callable(value) and value}
-
-
-def install(folder, name, text):
-    """Puts a module where Tailrace takes it for an installed one. Returns that folder, for PYTHONPATH."""
-    (packages := folder / "site-packages").mkdir(exist_ok=True)
-    (packages / f"{name}.py").write_text(text)
-    sys.path.insert(0, str(packages))
-    return str(packages)
 
 
 def shell(command):
@@ -234,6 +162,3 @@ class Network:
         for hook, end in ("input", "saddr"), ("output", "daddr"):
             chain = f"add table ip f; add chain ip f {hook} {{ type filter hook {hook} priority 0; }}"
             shell(f"ip netns exec {name} nft '{chain}; add rule ip f {hook} ip {end} {hosts} drop'")
-
-    def heal(self, name):
-        shell(f"ip netns exec {name} nft flush ruleset")
