@@ -154,7 +154,7 @@ def test_an_exit_handler_from_before_the_bridge_can_still_close_it_and_read_its_
     assert facts(output) == {"is_skipped": "1", "undelivered": "0", "skipped": "1"}
 
 
-@pytest.mark.xfail(strict=True, reason="bug 881")
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="bug 881")
 def test_an_exit_handler_from_before_the_bridge_can_still_put(tmp_path):
     output = run(build(HERE / "farewell.c", tmp_path, *STRICT), tmp_path / "late.json", env=BARE)
     assert facts(output) == {"failed": "0"}

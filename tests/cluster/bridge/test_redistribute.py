@@ -473,3 +473,22 @@ def test_a_map_of_a_column_of_particles_goes_on(cluster, client):
         job = client.submit({"charge": doubled.sum()})
         ranks.put_all()
     assert_allclose(values(published(job)["charge"]), 2 * PHI.sum(axis=(1, 2)))
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="bug 8024")
+def test_a_large_lag_that_feeds_no_state_goes_on_after_a_redistribution(cluster, client):
+    def growth(arrays):
+        return {"growth": abs(arrays["u"] - arrays["u"].lag(1)).max(axis=1)}
+
+    length = 1 << 18
+    job = client.submit(growth)
+    arrays = {"u": Block((length,), (0,), (length,), "float64")}
+    with tailrace.Bridge(cluster.address, rank=0, size=1, arrays=arrays) as bridge:
+        for step in range(4):
+            if step == 2:
+                bridge.redistribute(arrays)
+            bridge.wait_for_analysis(60)
+            bridge.put({"u": np.full(length, float(step))}).wait(60)
+    statuses = list(job.results("growth", timeout=60).to_xarray().status.values)
+    job.cancel()
+    assert statuses == ["warmup", "ok", "ok", "ok"]

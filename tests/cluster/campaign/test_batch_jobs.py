@@ -655,3 +655,13 @@ def slow(x):
         }
         assert ("Saved" in line) == (int(line.split()[-1].rstrip(".")) in saved), line
         gate.touch()
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="bug 8014")
+def test_a_result_says_that_an_undecided_restart_without_states_has_hidden_rows(batch_job, tmp_path):
+    recipe = RECIPE.replace("tailrace.scan(add, 0.0, u[:, 0])", "u[:, 0]")
+    batch_job(range(2), recipe=recipe)
+    batch_job(range(3), base=2, time=lambda step: 2.0 + step, recipe=recipe)
+    batch_job(range(2, 3), recipe=recipe)
+    reasons = tailrace.open_results(tmp_path / "kept")["sum"].reason.values
+    assert values(tmp_path / "kept") == {0: 0, 1: 1, 2: 2} or any(reasons), values(tmp_path / "kept")

@@ -1,5 +1,9 @@
 """What a recipe does between two runs, and what it says of the run that it goes on from."""
 
+import time
+from concurrent.futures import ThreadPoolExecutor
+
+import numpy as np
 import pytest
 
 import tailrace
@@ -60,3 +64,26 @@ def test_an_average_sees_a_clock_that_goes_back_in_a_step_that_it_is_not_given(c
     job = submit(client, lambda u: tailrace.time_average(u[::2]))
     times = [3.0, 4.0, 5.0, 0.0, 10.0]
     assert results_of(cluster, job, range(5), time=times.__getitem__)[-1].since == 4
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="bug 8023")
+def test_a_cancel_of_the_old_job_before_its_replacement_starts_costs_no_step(cluster, client, tmp_path):
+    def once_it_may(u):
+        (tmp_path / "compiling").touch()
+        while not (tmp_path / "go").exists():
+            time.sleep(0.01)
+        return count(u) * 10
+
+    old = submit(client, count)
+    with bridge_at(cluster.address, 0) as bridge, ThreadPoolExecutor() as threads:
+        put(bridge, range(2))
+        submitting = threads.submit(submit, client, once_it_may, replace=True)
+        eventually((tmp_path / "compiling").exists)
+        old.cancel()
+        verdicts = [bridge.put({"u": np.zeros(2)}).wait(60) for _ in range(2)]
+        (tmp_path / "go").touch()
+        new = submitting.result()
+        for _ in range(100):
+            bridge.wait_for_analysis(60)
+            verdicts.append(bridge.put({"u": np.zeros(2)}).wait(60))
+    assert list(new.latest().results("x", timeout=30))[-1].value == 10 * (2 + verdicts.count("accepted"))

@@ -7,12 +7,14 @@ import sys
 import threading
 from concurrent.futures import ThreadPoolExecutor
 from contextlib import ExitStack, contextmanager
+from itertools import count, takewhile
 
 import numpy as np
 import pytest
 import xarray as xr
 
 import tailrace
+from tests.cluster.batch_jobs import bridge_at, put
 from tests.cluster.manual.test_docs import example
 from tests.cluster.playing import published, run
 from tests.system import eventually
@@ -323,3 +325,32 @@ def test_a_capture_has_the_steps_on_which_its_condition_has_no_value(cluster, cl
         assert first.steps == list(steps)
         np.testing.assert_array_equal(first.read(), phi[steps])
     assert len(handles(hopping)) == 1
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="bug 8303")
+def test_a_peek_tells_two_averages_apart_by_a_step_that_failed_before_a_save(cluster, client, tmp_path):
+    def check(now, time):
+        if time == 1:
+            raise ValueError
+        return 0
+
+    def both(arrays):
+        u = arrays["u"]
+        checked = tailrace.time_average(u).apply(check, u.time, shape=(), dtype=int)
+        return {"checked": checked, "mean": tailrace.time_average(u)}
+
+    job = client.submit(both, name="edge")
+    with bridge_at(cluster.address, 0) as bridge:
+        for step in range(4):
+            put(bridge, [step], base=100 if step == 1 else -step)  # All other steps are zero.
+    list(job.latest().results("mean", timeout=60))
+    job.save(tmp_path)
+    job.cancel()
+    job = client.submit(both, name="edge", resume=tmp_path)
+    with bridge_at(cluster.address, 4) as bridge, ThreadPoolExecutor(1) as thread:
+        put(bridge, [4], base=-4)
+        peek = thread.submit(client.peek, tailrace.time_average(client.array("u")), timeout=60)
+        for step in takewhile(lambda _: not peek.done(), count(5)):
+            put(bridge, [step], base=-step)
+    job.cancel()
+    assert isinstance(peek.exception(), tailrace.JobRefused) or peek.result().all()

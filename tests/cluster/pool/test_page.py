@@ -1,5 +1,7 @@
 """`tailrace dashboard` on a pool and on its recorded directory, in a browser."""
 
+import subprocess
+import sys
 import threading
 import urllib.error
 import urllib.request
@@ -16,7 +18,7 @@ from tests.cluster.batch_jobs import bridge_at, put
 from tests.cluster.browser import card, hover, open_page
 from tests.cluster.commands import Command
 from tests.cluster.pool.test_pool import alerts, await_end, simulate
-from tests.system import PATIENCE_S, eventually
+from tests.system import PATIENCE_S, ROOT, eventually
 
 MARKUP = "../<b>x</b>"
 
@@ -112,3 +114,16 @@ def test_a_row_says_what_its_page_says_and_a_silent_cluster_holds_up_no_other(mo
                 eventually(
                     lambda: [member.state for member in scan.overview(None).members] == ["running"] * 2
                 )
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="bug 8856")
+def test_a_recorded_scan_tells_a_killed_member_from_one_that_has_finished(tmp_path):
+    script = "import os, sys; from tests.cluster.batch_jobs import bridge_at, put;"
+    script += "put(bridge_at(sys.argv[1], 0, simulation='killed'), range(2)); os._exit(0)"
+    with tailrace.LocalPool(1, memory_limit="1GB") as local, tailrace.Pool(local.address) as pool:
+        pool.submit(alerts, "job", keep=tmp_path)
+        subprocess.run([sys.executable, "-c", script, pool.address], cwd=ROOT, check=True)
+        await_end(pool, "killed")
+    with RecordedScan(tmp_path) as scan:
+        (member,) = eventually(lambda: scan.overview(None).members)
+    assert "aborted" in f"{member.state} {member.health} {member.remark}"

@@ -154,3 +154,13 @@ def test_a_rank_that_is_cut_off_during_the_cancel_accepts_only_the_steps_offered
     used = finish(story)
     accepted = {step for step, told in enumerate(verdicts(story)) if told == {"accepted"}}
     assert {step for step in accepted if step >= position} <= used
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="bug 116")
+def test_every_step_that_is_accepted_after_a_cancel_is_used_by_somebody():
+    story = behind_an_alert(period_s=0.1)
+    story.cancel(200)
+    first = story.simulation.position
+    used = finish(story)
+    accepted = {step for step, told in enumerate(verdicts(story)) if told == {"accepted"} and step >= first}
+    assert accepted <= used

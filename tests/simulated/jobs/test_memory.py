@@ -581,3 +581,23 @@ def test_pieces_sent_before_their_verdict_go_with_their_cancelled_job():
         story.simulation.go_on()
         story.reader = other
         assert story.finish() == []
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="bug 515")
+def test_the_next_runs_job_starts_beside_a_hung_one_on_the_least_memory():
+    with tight_story(JOB) as story:
+        close_beside_a_hang(story)
+        open_next_run(story)
+        assert not refusal_of(story, 200, "total")
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="bug 517")
+def test_a_healthy_analysis_goes_on_beside_two_hung_ones_of_its_job():
+    analyses = ("total", "salted", "climb")
+    with tight_story(2 * JOB + STEPS_BESIDE_A_HANG + 1) as story:
+        refusal_of(story, 200, *analyses)
+        healthy = story.cluster.read(200, analyses)[2]
+        story.world.hung.add(200)
+        story.world.run(2 * STUCK_S + 10)
+        story.world.hung.add(201)
+        assert goes_on(story, healthy)

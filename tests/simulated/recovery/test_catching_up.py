@@ -2,6 +2,8 @@
 
 from itertools import accumulate
 
+import pytest
+
 from tests.simulated import users
 from tests.simulated.scenario import LONG_S
 from tests.simulated.story import SIZE, Story
@@ -65,3 +67,10 @@ def test_ranks_that_close_meanwhile_do_not_wait():
     story.simulation.last_step = story.simulation.position + 3
     assert story.world.run(5, lambda: all(story.simulation.closed))
     assert steps_with(story, "pending") == pending
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="bug 8005")
+def test_ranks_hand_their_steps_in_although_they_declare_particles_that_nobody_reads():
+    with users.with_particles():
+        story, pending = in_a_new_cluster("chunked")
+        assert pending[-1] in values_until_live(story, "chunked")

@@ -335,7 +335,7 @@ def test_only_one_side_of_a_cut_goes_on_if_both_have_seen_a_rank_die():
     assert serving(cluster) == {"worker1"}
 
 
-@pytest.mark.xfail(strict=True, reason="bug 127")
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="bug 127")
 def test_the_death_of_ranks_is_noticed_although_they_held_the_gil_while_their_workers_left():
     story = Story(holds_gil=True, period_s=1.0)
     world, cluster, old = story.world, story.cluster, list(story.cluster.workers)

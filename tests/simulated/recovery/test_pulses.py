@@ -357,3 +357,12 @@ def test_calm_workers_go_on_without_a_machine_that_is_late_once_it_has_returned(
     computed = [result for result in story.results if result.step >= first and result.status == "ok"]
     assert len(computed) > 0.9 * (story.simulation.position - first)
     assert story.finish() == []
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="bug 8030")
+def test_calm_workers_go_on_without_the_others_if_most_stay_seconds_late():
+    story = settled_story(workers=5, machines=5)
+    first = story.simulation.position
+    keep_busy(story, story.cluster.workers[2:], 16, 16)
+    computed = [result for result in story.results if result.step >= first and result.status == "ok"]
+    assert len(computed) > (story.simulation.position - first) / 2

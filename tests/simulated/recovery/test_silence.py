@@ -40,7 +40,7 @@ def test_results_resume_with_the_next_put_of_ranks_that_run_only_inside_it(rank)
     assert {got.status for got in story.results} == {"ok"}
 
 
-@pytest.mark.xfail(strict=True, reason="bug 128")
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="bug 128")
 def test_results_resume_with_the_next_put_though_it_ends_before_the_holders_answer(monkeypatch):
     monkeypatch.setattr("tests.simulated.users.TURN_ROUNDS", 0)
     for seed in range(4):  # About one seed in eight is lucky.

@@ -395,3 +395,12 @@ def test_only_a_state_whose_weights_were_scrambled_cannot_be_taken_up(shape, is_
         for given in (None, weights)
     )
     assert (weighted.states.arrays != plain.states.arrays) == is_spoiled
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="bug 212")
+def test_the_variance_of_a_very_small_mode_is_right_to_a_hundredth():
+    phi = np.zeros((3, 400, 32, 240), "f4")
+    phi[:, 319:399, 1, 160:240] = np.array([1, -2, 4])[:, None, None]
+    sim = Simulation({"phi": phi}, (2,))
+    value = sim.values(incremental_pca(sim["phi"], 1, method="sketch", components=False, spare=0))[-1]
+    assert value.explained_variance[0] == pytest.approx(6400 * 9, rel=0.01)

@@ -799,7 +799,7 @@ def test_a_turn_waits_after_a_ping_until_the_route_comes_or_the_worker_turns_out
     assert not rank.is_reaching_holders
 
 
-@pytest.mark.xfail(strict=True, reason="bug 507")
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="bug 507")
 def test_a_rank_holds_no_fifth_buffer_while_its_piece_grows(monkeypatch):
     read, counts, _ = watch_buffers(monkeypatch)
     read(LONG // 2)

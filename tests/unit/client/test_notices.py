@@ -154,3 +154,10 @@ def test_a_duration_has_a_unit_or_is_in_seconds():
     assert [*map(parse_duration, ["90", "30s", "10m", "1.5h"])] == [90, 30, 600, 5400]
     with pytest.raises(ValueError, match="no duration"):
         parse_duration("10min")
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="bug 8044")
+def test_a_stall_before_the_period_is_known_is_told_before_the_quiet_time_is_over(notices):
+    for now in range(300):
+        notices.see_status(status(step=5, period_s=0), job(), {}, now)
+    assert told(notices, 300) == [("stalled", 0)]

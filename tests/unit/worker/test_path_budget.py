@@ -105,3 +105,19 @@ def test_faster_workers_are_not_crowded_out_by_another_programs_deep_queue():
     hop = Hop(WORKERS * 5e6, 0.3)
     hop.run(20)
     assert hop.run(10)[0] > 0.9
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="bug 8033")
+def test_workers_fill_a_hop_that_has_become_much_longer():
+    hop = Hop(800e6)
+    hop.run(10)
+    hop.round_trip_s = 0.2
+    hop.run(20)
+    assert hop.run(10)[0] > 0.9
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="bug 8033")
+def test_the_queue_stays_short_although_the_workers_clocks_differ():
+    hop = Hop(800e6, skew_s=LULL_EVERY_S / WORKERS)
+    hop.run(30)
+    assert hop.run(10)[1] < SHORT_QUEUE_S
