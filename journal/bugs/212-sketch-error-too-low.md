@@ -1,6 +1,6 @@
 # 212: A sketch is off with an `error` of 1e-6, and its new points are far off
 
-State: fixed. Harm: wrong. Found by the work on the sketch, whose journal admitted it; the answers' tester wrote the case.
+State: partly fixed. Harm: wrong. Found by the work on the sketch, whose journal admitted it; the answers' tester wrote the case.
 
 ## How it showed
 
@@ -18,6 +18,7 @@ until the fit's own posterior error is under 10%.
 ## Test
 
 `test_error_allows_for_an_overlap_that_lies_in_one_sum` in `tests/unit/analyses/test_analyses_sketch.py`, and `test_modes_at_new_points_are_zero_until_they_are_right_and_then_follow_a_decay` in `tests/cluster/analyses/test_pod.py`. Two older tests took the old `error` for right, and have the new rule.
+`test_the_variance_of_a_very_small_mode_is_right_to_a_hundredth`, beside the first, is an expected failure.
 
 ## Cost
 

@@ -1,6 +1,6 @@
 # 512: `put` overruns on a core that it shares with many busy processes
 
-State: a limit, which the manual states. Harm: promise. Found by the record tester.
+State: open. Harm: promise. Found by the record tester.
 
 ## How it showed
 
@@ -12,11 +12,11 @@ The copy alone needs about 10 ms of a core, and the rank gets a sixtieth of one.
 
 ## Fix
 
-None. The kernel's share has none.
+None was tried. A copy cannot be quicker than the kernel's share allows, so `put` would have to give a promised step up instead.
 
 ## Test
 
-None, since it is a limit.
+`tests/known/cases/put_on_a_crowded_core.py` is an expected failure.
 
 ## Related
 

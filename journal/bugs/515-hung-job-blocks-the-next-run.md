@@ -1,12 +1,14 @@
 # 515: A hung or slow job holds the next run back
 
-State: fixed. Harm: stops. Known in 0.5.0, and shown by the record tester. This entry also has the design for [516](516-peek-blocks-the-next-run.md).
+State: partly fixed. Harm: stops. Known in 0.5.0, and shown by the record tester. This entry also has the design for [516](516-peek-blocks-the-next-run.md).
 
 ## Since [the ledger](../ledger.md)
 
 A recipe keeps its reservation, so its healthy analyses go on in the next run. A plain job waits for a slow job's loans, and is refused with the name of the job to cancel if a hung one holds its room. Promise 6 now says so.
 See `tests/simulated/jobs/test_recipe_memory.py`, and `test_the_next_runs_job_is_told_to_cancel_a_hung_one_that_holds_the_least_memory` in `tests/simulated/jobs/test_memory.py`.
 The tester's case still demands a start, and so fails, on `b4ebbfcf` too. The refusal is not confined to the least memory: see [the old cases](../testers/old-cases.md).
+
+A changed promise is no fix, so `test_the_next_runs_job_starts_beside_a_hung_one_on_the_least_memory` in `test_memory.py` is an expected failure. No further fix was tried after 0.8.0.
 
 The sections below tell how things stood before that.
 

@@ -1,11 +1,13 @@
 # 517: Several hung analyses starve a healthy one
 
-State: fixed between jobs. Harm: stops. Known in 0.5.0, and shown on real processes by the record tester.
+State: partly fixed. Harm: stops. Known in 0.5.0, and shown on real processes by the record tester.
 
 ## Since [the ledger](../ledger.md)
 
 Each job now reserves its own steps, which is the second option below. So any number of other jobs may hang: `test_a_healthy_job_goes_on_however_many_others_hang` in `tests/simulated/jobs/test_memory.py`.
 Within a job one hang is provided for. After a second, that job's other analyses skip alone, with the reason: `test_two_hung_analyses_cost_only_their_own_job_its_steps`.
+
+That part is open, and `test_a_healthy_analysis_goes_on_beside_two_hung_ones_of_its_job` is an expected failure. No further fix was tried after 0.8.0.
 
 The sections below tell how things stood before that.
 

@@ -16,7 +16,7 @@ None. Declare the result's size, as `apply(shape=, dtype=)` does, and the job is
 
 ## Test
 
-Its case in `tests/known` is an expected failure.
+`tests/known/cases/latest_results_are_dropped.py` is an expected failure.
 
 ## What did not work
 

@@ -18,7 +18,7 @@ Two differences are not seen: steps that failed before the state was last read f
 
 ## Test
 
-`test_a_peek_is_refused_if_two_analyses_of_a_job_have_its_state_over_other_steps` in `tests/cluster/client/test_captures.py`.
+`test_a_peek_is_refused_if_two_analyses_of_a_job_have_its_state_over_other_steps` in `tests/cluster/client/test_captures.py`. `test_a_peek_tells_two_averages_apart_by_a_step_that_failed_before_a_save` there is an expected failure.
 
 ## Cost
 

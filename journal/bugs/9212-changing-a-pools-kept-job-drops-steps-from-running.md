@@ -16,7 +16,7 @@ A member's home saves a kept job's states, and only then cancels it.
 
 ## Test
 
-`test_a_job_that_is_changed_goes_on_from_its_state_at_the_cancel` in `tests/cluster/pool/test_troubles.py`.
+`test_a_job_that_is_changed_goes_on_from_its_state_at_the_cancel` in `tests/cluster/pool/test_troubles.py`. What is left shows in `tests/known/cases/changed_job_lacks_steps.py`, an expected failure whose member puts as fast as it can. Its sum lacked 23 steps of 307.
 
 ## Cost
 

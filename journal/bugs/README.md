@@ -15,9 +15,11 @@ One file for each bug, named `NUMBER-name.md`. Numbers below 800 were known in 0
 | 41xx to 48xx | Known in `b4ebbfcf`: redistribution, states, the disk, memory, the cluster, answers, connectors and files, in that order. |
 | 5xxx | Found after `b4ebbfcf`. |
 | 60xx | Known in 0.7.0. |
-| 61xx and later | Found after 0.7.0. |
+| 61xx to 7xxx | Found after 0.7.0. |
+| 8xxx | Known in 0.8.0. |
+| 9xxx | Found after 0.8.0. |
 
-The harms, worst first, are **lost** (confirmed data), **wrong** (an answer), **hole** (security), **stops** (a crash or hang) and **promise** (any other).
+The harms, worst first, are **lost** (confirmed data), **hole** (security), **wrong** (an answer), **untold** (an alert or a stop), **stops** (a crash or hang) and **promise** (any other).
 An entry has this form. Bugs of one cause share the account of their design.
 
 ```markdown
@@ -33,4 +35,5 @@ State: fixed. Harm: lost. Found by the record tester.
 ## What did not work
 ```
 
-The state is `fixed`, `partly fixed`, `open` or `no fix possible`. A few entries say instead that a promise has changed, or that the manual states them as a limit.
+The state is `fixed`, `partly fixed` or `open`. A bug that still shows is not fixed, even if the manual admits it or no fix seems possible.
+Such a bug has a test that is expected to fail, or its entry says why it has none.

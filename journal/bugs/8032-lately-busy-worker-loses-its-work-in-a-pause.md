@@ -1,0 +1,19 @@
+# 8032: A worker that was busy and then pauses for 3 s loses its work
+
+State: open. Harm: promise. Found by [a reviewer of the changed tests](../testers/changed-tests-after-2a8158aa.md), a model.
+
+## How it showed
+
+`test_a_worker_that_has_lately_been_busy_gets_longer_to_answer` was deleted with its mechanism. Such a worker now loses its work, which costs time and no data.
+
+## Cause
+
+Since [the excuses](../excuses.md), a worker is spared only while it says that it is busy. A paused one says nothing.
+
+## Fix
+
+None was tried. The manual also promises that a paused worker is replaced after 0.4 s, and both cannot hold.
+
+## Test
+
+None. `test_a_worker_that_pauses_while_it_is_busy_loses_its_work_as_soon` in `tests/simulated/recovery/test_pulses.py` demands the present behaviour, so an expected failure would contradict it.

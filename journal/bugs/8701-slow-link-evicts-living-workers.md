@@ -1,0 +1,19 @@
+# 8701: One slow link evicts living workers, and silences the top alert
+
+State: open. Harm: stops. Found by the tester of the limits, a model.
+
+## How it showed
+
+With 4,096 ranks and 256 workers, one machine's link fell to 60 Mbit/s for 45 s. That gave 27 epochs. The alert came up to 18 s late and skipped 4 steps, and a sound machine's worker was benched. Cutting the same link costs 1.1 s and one epoch. It needs a deep queue: one of 0.1 s evicted nobody.
+
+## Cause
+
+No grant limits a link that was calm, nor each epoch's copies and dials. The tester confirmed the second. Heartbeats wait behind those bytes, and the silence is taken for a cut. Each worker has its own hold-down, so a machine's eight come back at eight times. Every epoch also clears the timings, so the balance never finds the machine slow.
+
+## Fix
+
+None was tried. The tester suggests holding down and relieving a machine as a whole, keeping its timings across epochs, and putting all bulk bytes under the one budget.
+
+## Test
+
+`tests/known/cases/slow_machines.py deep-queue` is an expected failure. On one machine it shows by chance.
