@@ -12,7 +12,7 @@ Beyond eight gaps the two oldest become one range, and nothing recorded that.
 
 ## Fix
 
-Such a range is flagged, and reads `some of the steps from 10 to 129`. In a state of an earlier format, the first of eight gaps is worded so too. If a rollback under 0.8.0 has since shortened that list, nothing shows that it was full.
+Such a range is flagged, and reads `some steps in the range 10 to 129`. In a state of an earlier format, the first of eight gaps is worded so too. If a rollback under 0.8.0 has since shortened that list, nothing shows that it was full.
 
 ## Test
 
@@ -21,3 +21,7 @@ Such a range is flagged, and reads `some of the steps from 10 to 129`. In a stat
 ## Cost
 
 Saved states have format 8, which 0.8.0 cannot read.
+
+## What did not work
+
+The first wording was `some of the steps from 10 to 129`. It contains the words of a whole gap, so the tester's script still read it as one, as any user's would.

@@ -77,5 +77,5 @@ def test_gaps_that_are_named_as_one_say_so_also_after_a_save_and_a_rollback(gaps
     text = state_files.encode_history(History([ran("a", 0, 200)], [state]))
     (saved,) = state_files.decode_history(text, tmp_path / "states.json", None).snapshots
     first = "steps from 10 to 12 and steps from 20 to 22 and steps from 30 to 32"
-    first = first if gaps == MOST_GAPS else "some of the steps from 10 to 32"
+    first = first if gaps == MOST_GAPS else "some steps in the range 10 to 32"
     assert saved.coverage.before(50).remarks == [f"the value lacks {first} and steps from 40 to 42"]

@@ -25,7 +25,7 @@ class Gap(NamedTuple):
     def __str__(self) -> str:
         if self.first == self.last:
             return f"step {self.first}"
-        return f"{'some of the ' if self.is_partial else ''}steps from {self.first} to {self.last}"
+        return f"{'some steps in the range' if self.is_partial else 'steps from'} {self.first} to {self.last}"
 
 
 class Coverage(NamedTuple):
