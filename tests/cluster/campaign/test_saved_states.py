@@ -43,7 +43,7 @@ def assert_close(value, expected):
             np.testing.assert_allclose(getattr(value, name), getattr(expected, name), rtol=1e-4, atol=1e-5)
 
 
-@pytest.mark.parametrize("number", [1, 2, 3, 4, 5, 6, 7])
+@pytest.mark.parametrize("number", [1, 2, 3, 4, 5, 6, 7, 8])
 def test_the_sample_of_each_format_resumes_and_can_be_added_to(cluster, client, tmp_path, number):
     """Format 1 is what Tailrace 0.4.0 wrote. It has no lags or windows, so those warm up."""
     path = shutil.copytree(ROOT / "tests/unit/samples" / f"built-in-states-{number}", tmp_path / "states")

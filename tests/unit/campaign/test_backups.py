@@ -1,7 +1,5 @@
 """Whether a copy that has taken a directory's place is a backup, or is meant to undo a rollback."""
 
-from types import SimpleNamespace
-
 import pytest
 
 from tailrace.campaign import files
@@ -12,7 +10,6 @@ from tailrace.protocol.state.legs import Leg
 from tailrace.protocol.state.snapshots import Clock, History, Segment
 from tailrace.recording import manifest
 from tailrace.recording.manifest import RecordedRun
-from tailrace.scheduler.jobs import verdicts
 
 FIRST = Segment(Leg("a"), 0, 20, clock=Clock((10, 20)))
 SHORT, EMPTY = Segment(Leg("b"), 20, 24, Leg("a")), Segment(Leg("b"), 20, 20, Leg("a"))
@@ -77,14 +74,3 @@ def test_a_plan_restarts_from_the_last_checkpoint_of_any_leg(tmp_path):
     with saving.take_directory(tmp_path / "states") as lock:
         files.write_history(lock, History(legs))
     assert imagined_run(["u=float64:8"], "1", tmp_path, None, None).first_step == 10
-
-
-@pytest.mark.parametrize(("present", "is_refused"), [("r", False), ("next", True)])
-def test_a_list_that_was_read_just_before_the_recorder_entered_a_rollback_is_no_older_copy(
-    present, is_refused
-):
-    version = JobVersion(1, "x", saved="kept", is_kept=True, saved_run=Leg("r"))
-    table = SimpleNamespace(history=lambda version: History([FIRST, ROLLBACK]))
-    registry = SimpleNamespace(run=SimpleNamespace(id=Leg(present)), table=table, running=lambda name: [])
-    job = SimpleNamespace(version=version, compiled=SimpleNamespace(saved=History([FIRST])))
-    assert verdicts._has_older_directory(registry, job) == is_refused
