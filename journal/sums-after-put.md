@@ -41,7 +41,7 @@ The worst layouts tried, with lines of two or three elements, took 70 to 100 ms 
 - **Memory.** A rank that sums holds up to four copies of its elements again, as in 0.7.0. A `buffer_bytes` below one step's elements refuses the job. Through a failover the rank holds as few steps as it would with elements.
 - **Latency.** A step's summaries leave only after its sums are made, also those of a higher priority. A solver that holds the GIL waits for the sums in `put`, within the 50 ms that it gives the bridge's thread.
 - **A higher job can skip beside slow sums.** The bridge's thread casts no vote while it sums. The slowest layout that we found is a C array times a Fortran array, with strides that are powers of two: 0.2 s for 168 MB.
-  With a step every 50 ms, a higher alert skipped 14 and 23 of 120 steps. The thread now votes between any two steps' sums, and the alert skipped 7 in both runs. With both arrays in C order and a step every 100 ms it skipped none.
+  With a step every 50 ms, a higher alert skipped 14 and 23 of 120 steps. The thread now votes between any two steps' sums, and the alert skipped 7, 7 and 11. With both arrays in C order and a step every 100 ms it skipped none.
   A cure would make the sums in a thread of their own, and let a step's other tiles leave ahead of them. That is not built.
 - **The put in C** is not used for a step with sums. So blocks of up to 1 MiB are never summed.
 

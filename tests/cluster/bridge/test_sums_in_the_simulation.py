@@ -73,3 +73,22 @@ def test_the_rank_votes_between_the_sums_of_a_burst_and_close_awaits_them_all(cl
         has_put.set()
     assert events.count("sum") == 2 and ("sum", "sum") not in pairwise(events)
     assert [result.value for result in islice(job.results("mean", start=0, timeout=PATIENCE_S), 2)] == [0, 1]
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="bug 8207")
+def test_a_higher_alert_does_not_wait_for_a_lower_jobs_sum(cluster, client, monkeypatch):
+    had_tiles, add_sums = [], Cut.add_sums
+
+    def summing(*given):
+        had_tiles.append(bool((entry := bridge._machine.outbox.entries.get(0)) and entry.copies))
+        return add_sums(*given)
+
+    monkeypatch.setattr(Cut, "add_sums", summing)
+    block = tailrace.Block((64, 1 << 15), (0, 0), (64, 1 << 15), "float64")
+    with tailrace.Bridge(cluster.address, rank=0, size=1, arrays={"x": block}) as bridge:
+        x = client.array("x", timeout=PATIENCE_S)
+        client.submit({"hot": tailrace.alert(x, above=2)}, priority=1)
+        client.submit({"mean": x.mean(axis=(1, 2))})
+        assert bridge.wait_for_analysis(PATIENCE_S)
+        bridge.put({"x": np.ones(block.shape)}, wait=False)
+    assert had_tiles == [True]
