@@ -26,7 +26,8 @@ if {"scheduler", "tailrace.scheduler"} & set(sys.orig_argv):
         return propose(campaigns, request, *rest)
 
     def serve(campaigns, placement, *rest, serve=Supervisor.serve):
-        if placement.run and any(job.latest and job.name == "deadly later" for job in placement.records):
+        deadly = [job for job in placement.records if job.name == "deadly later"]
+        if placement.run and any(job.awaiting(placement.run) for job in deadly):
             os._exit(9)
         return serve(campaigns, placement, *rest)
 
@@ -132,10 +133,12 @@ def test_a_job_that_kills_each_scheduler_as_it_comes_is_refused(cluster):
         assert_flows(job, put, 2)
 
 
-def test_a_job_that_kills_each_scheduler_later_is_cancelled(cluster):
+def test_a_job_that_kills_each_scheduler_later_is_set_aside(cluster):
     with tailrace.Client(cluster.address) as client:
         job = submit(client, "harmless")
         submit(client, "deadly later")
         with one_rank(cluster.address) as put:
             assert_flows(job, put, 1)
-        assert {job.name: job.state for job in client.status().jobs}["deadly later"] == "cancelled"
+            (deadly,) = (job for job in client.status().jobs if job.name == "deadly later")
+            assert deadly.state == "refused"
+            assert "set aside" in run("status", cluster.address)[1]
