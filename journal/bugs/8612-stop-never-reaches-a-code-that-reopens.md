@@ -16,7 +16,7 @@ With `StopSignal`, rank 0 hands its steps over at `Close`, and stays in the run 
 
 ## Test
 
-`test_a_stop_reaches_a_program_that_has_closed_its_file_and_comes_once` in `tests/cluster/engine/test_engine_outputs.py`.
+`test_a_stop_reaches_a_program_that_has_closed_its_file_and_comes_once` in `tests/cluster/engine/test_engine_outputs.py`. `test_a_stop_that_comes_after_the_next_run_has_begun_reaches_the_program` shows what is left, and is expected to fail.
 
 ## Cost
 

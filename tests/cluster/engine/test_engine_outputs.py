@@ -1,5 +1,7 @@
 """Steps and arrays belong to the output that wrote them, however a program opens and closes its files."""
 
+import time
+
 import pytest
 
 import tailrace
@@ -171,3 +173,33 @@ print(rank, len(signals))
         published(job.latest())
         assert job.latest().ending == "closed"
     assert sorted(ended.stdout.splitlines()) == ["0 1", "1 0"], ended.stderr
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="bug 8612")
+def test_a_stop_that_comes_after_the_next_run_has_begun_reaches_the_program(launch, client, tmp_path):
+    program = """
+import signal
+signals = []
+signal.signal(signal.SIGUSR1, lambda *_: signals.append(1))
+with adios2.Stream(io, "unused", "a") as stream:
+    write(stream, 0), write(stream, 1)
+with adios2.Stream(io, "unused", "a") as stream:
+    write(stream, 0)
+    open("reopened", "w").close()
+    for step in range(100):
+        write(stream, 0)
+print(len(signals))
+"""
+
+    def late(u):
+        while u.max() and not (tmp_path / "reopened").exists():
+            time.sleep(0.01)
+        return u.max()
+
+    def recipe(arrays):
+        return {"stop": tailrace.steer("stop", arrays["u"].apply(late, shape=(), dtype=float))}
+
+    with submitted(client, recipe, "late-stop"):
+        ended = launch(WRITE + program, 2, StopSignal="USR1", FirstWait=0)
+    ended.check_returncode()
+    assert "1" in ended.stdout.split()
