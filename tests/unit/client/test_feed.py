@@ -134,6 +134,17 @@ def test_legs_without_a_program_are_skipped_in_their_place_once_a_program_tells_
     ]
 
 
+def test_a_run_that_ends_before_it_has_a_program_is_skipped_by_the_steps_of_another_runs():
+    reader, first = Reader(), program(10, "a", steps=Steps(stride=2))
+    served = Span(0, Leg("a"), 0, 2, 10, ending=NO_REASON)
+    reader.see([recipe(served)], first)
+    assert reader.hear(10, [0], ended=True) == ["a:0 ok"]
+    early = Span(1, Leg("b"), 2, 5)
+    assert reader.see([recipe(served, early)], first) == []  # Its next leg may still get a program.
+    ended = recipe(served, early, Span(2, Leg("b", 1), 5, 7, ending=NO_REASON))
+    assert reader.see([ended], first) == ["b:2 skipped", "b:4 skipped", "b+1:6 skipped"]
+
+
 def test_a_section_has_a_backlog_until_it_has_given_what_was_published_when_it_was_first_read():
     reader = Reader()
     reader.see([recipe(Span(0, Leg("a"), 0, job=10))], program(10, "a"))

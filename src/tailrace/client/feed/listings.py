@@ -80,6 +80,12 @@ class Listing:
                 return program
         return None
 
+    def has_passed_by(self, run: Leg) -> bool:
+        """Whether that run has ended before the job had a program or a refusal in any of its legs."""
+        own = [span for span in self.spans if span.run.is_same_run(run)]
+        has_ended = own[-1].ending is not None or own[-1] is not self.spans[-1]
+        return has_ended and not any(span.is_compiled for span in own)
+
     def programs_in(self, run: Leg) -> list[JobEntry]:
         """The job's programs for all legs of that run."""
         return [program for program in self.programs.values() if program.run.is_same_run(run)]

@@ -35,7 +35,7 @@ class Section:
     steps: Steps
     """The steps that the analysis asks for."""
     program: JobEntry | None = None
-    """The program that gives the results. If none does, one of the same run that describes them."""
+    """The program that gives the results. If none does, one that describes them, if need be another run's."""
     pipeline: Pipeline | None = None
     """The one to poll, if a program gives the results."""
     step: int = 0

@@ -386,11 +386,13 @@ class JobFeed:
                 pipeline.steps,
             )
             return section
-        # Only a program can tell which steps the analysis asks for, so a run without any has no results.
+        # Only a program can tell which steps the analysis asks for: one of the same run, if it gets any.
         # An earlier program has started, whereas a later one may yet be withdrawn.
         earlier = last.program if last and last.program and last.program.id in listing.programs else None
         is_own = earlier and earlier.run.is_same_run(span.run)
         section.program = earlier if is_own else listing.program_with(analysis, span.run)
+        if section.why_skipped and span.first < span.end and listing.has_passed_by(span.run):
+            section.program = listing.program_with(analysis)
         section.is_complete = True
         if not span.is_closed or (section.why_skipped and not section.program):
             return None
