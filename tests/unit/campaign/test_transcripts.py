@@ -360,6 +360,16 @@ def test_a_peek_of_a_later_leg_is_traced_as_the_job_was():
     )
 
 
+def test_a_scan_on_its_old_chunks_reserves_for_each_chunk_by_its_own_size():
+    """Padding adds many small chunks. Their values wait for those that come from other ranks."""
+    first, leg = (Simulation({"u": np.zeros((1, 64, 64, 48))}, splits) for splits in [(4, 1), (2, 2)])
+    first.id, leg.id = Leg("run"), Leg("run", 1)
+    padded = np.pad(noting.noted_arrays(first)["u"], ((0, 0), (1, 1), (1, 1), (1, 1)), mode="wrap")
+    faded = tailrace.scan(lambda state, now: (0.9 * state + 0.1 * now,) * 2, lambda now: now, padded)
+    spec = leg.compile(transcripts.rebuilt({"x": faded.mean(axis=2)}, leg)["x"])
+    assert 0 < spec.scratch_bytes.total < 3 * 66 * 66 * 50 * 8
+
+
 def test_a_scans_outputs_may_have_plain_objects_as_keys():
     class Probe:
         def __init__(self, cell):

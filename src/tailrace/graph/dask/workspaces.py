@@ -32,6 +32,8 @@ class LargestChunk(NamedTuple):
 
     shape: tuple[int, ...]
     dtype: np.dtype[Any]
+    lengths: tuple[tuple[int, ...], ...] = ()
+    """Those of all the array's chunks, along each axis."""
 
 
 _NOTED: ContextVar[dict[str, LargestChunk]] = ContextVar("noted_chunks")
@@ -45,7 +47,7 @@ def noting_chunks() -> AbstractContextManager[dict[str, LargestChunk]]:
 def note_chunk(array: Any) -> None:
     """Dask calls this for each new array, as one of its `array_plugins`."""
     if not np.isnan(shape := tuple(map(max, array.chunks))).any():
-        _NOTED.get({})[array.name] = LargestChunk(shape, array.dtype)
+        _NOTED.get({})[array.name] = LargestChunk(shape, array.dtype, array.chunks)
 
 
 @lru_cache(1024)
