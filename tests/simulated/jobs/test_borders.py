@@ -8,6 +8,7 @@ import pytest
 
 import tailrace
 from tailrace.client import saving
+from tailrace.protocol.control import memory
 from tailrace.protocol.state_machine import SCHEDULER
 from tailrace.protocol.wire.campaign_messages import Pin
 from tailrace.scheduler.flow.admission import Admission
@@ -385,6 +386,21 @@ def test_the_rest_of_a_job_that_does_not_fit_a_leg_goes_on_while_a_worker_is_mis
     story.world.run(10)
     put(story, 3, waits=False)
     assert story.finish(story.run) == ["ok"] * 6
+
+
+def test_a_leg_that_lacks_room_leaves_out_the_lowest_job_although_that_is_compiled_first(story, monkeypatch):
+    story.submit(sums, "low", priority=-1)
+    story.world.run(5)
+    put(story, 3)
+    limit_bytes = story.placement.members[0].memory_limit_bytes - memory.BASE_BYTES
+    needed_bytes = story.cluster.scheduler.machine.registry.admission.budget.reservations.tasks.max()
+    monkeypatch.setattr(memory, "TASK_SHARE", (needed_bytes - memory.EXECUTOR_BASE_BYTES / 2) / limit_bytes)
+    open_next_leg(story)
+    story.world.run(10)
+    whole = {job.name for job in story.placement.fed() if not any(own.left_out for own in job.pipelines)}
+    assert whole == {"alert", "edge"}
+    put(story, 3)
+    assert story.finish(story.run) == ["ok"] * 9
 
 
 def test_a_job_that_fits_a_leg_only_with_a_silent_worker_goes_on_whole_once_that_is_back(story, monkeypatch):

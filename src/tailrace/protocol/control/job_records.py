@@ -108,6 +108,8 @@ class Reserved(NamedTuple):
     """The size of the program's run."""
     working_bytes: int = 0
     """For its largest task. The jobs of one priority share this room."""
+    particle_bytes: int = 0
+    """For the particles of its priority, on the worker where that room is largest."""
 
     @property
     def data_bytes(self) -> int:

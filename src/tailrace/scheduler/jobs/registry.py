@@ -526,7 +526,7 @@ class JobRegistry:
         by_recipes = {}
         for record in self.idle_records():
             if record.serving and all(claim.job_name != record.name for claim in more):
-                step_bytes, state_bytes, capture_bytes, _, ranks, _ = record.reserved
+                step_bytes, state_bytes, capture_bytes, _, ranks, *_ = record.reserved
                 own = {job.id for job in self.table.programs(record.name)} if capture_bytes else set()
                 free_bytes = max(0, capture_bytes - sum(sizes.sum() for job, sizes in by_jobs if job in own))
                 by_recipes[record.name] = np.full(ranks, (step_bytes + free_bytes) / ranks)

@@ -269,6 +269,7 @@ def _reserved_by(claims: Sequence[Claim], reservations: memory_plan.Reservations
         task_bytes=int(reservations.tasks_by_job[job].max()),
         ranks=demand.run.size,
         working_bytes=memory_plan.working_bytes(claims),
+        particle_bytes=reservations.particle_bytes.get(claims[0].priority, 0),
     )
 
 

@@ -9,6 +9,7 @@ from typing import NamedTuple, TypeAlias
 
 from msgspec.structs import replace
 
+from tailrace.protocol.control import memory
 from tailrace.protocol.control.job_records import JobVersion
 from tailrace.protocol.control.jobs import JobSpec
 from tailrace.protocol.control.placement import Placement
@@ -75,7 +76,7 @@ def decide(
     """`packed` is the program's document. An analyst's program never waits here, since its `submit` would."""
     version, entrance, adopted = None, None, {}
     if from_worker:
-        if reason := _why_wait(registry, from_worker):
+        if reason := _why_wait(registry, placement, from_worker):
             return ToWait(reason)
         version = from_worker.version
         entrance = Histories(registry).entrance(version, from_worker.compiled.saved)
@@ -125,7 +126,7 @@ def is_on_its_way(registry: JobRegistry, version: JobVersion) -> bool:
     )
 
 
-def _why_wait(registry: JobRegistry, job: FromWorker) -> str:
+def _why_wait(registry: JobRegistry, placement: Placement, job: FromWorker) -> str:
     assert registry.run
     leg, version, histories = registry.run.id, job.version, Histories(registry)
     if histories.first_step() is None:
@@ -143,13 +144,14 @@ def _why_wait(registry: JobRegistry, job: FromWorker) -> str:
     serving = registry.table.record(version.name).serving
     if serving and serving.id != version.id and serving.goes_on_in(leg) and is_on_its_way(registry, serving):
         return "the version that it is to take over from has yet to start in this leg"
-    return "it could take the place of a job that goes before it" if _could_oust(registry, job) else ""
+    could_oust = _could_oust(registry, placement, job)
+    return "it could take the place of a job that goes before it" if could_oust else ""
 
 
-def _could_oust(registry: JobRegistry, job: FromWorker) -> bool:
-    """A job that is still compiling keeps the workers' memory, but nothing of a rank's time or buffers.
+def _could_oust(registry: JobRegistry, placement: Placement, job: FromWorker) -> bool:
+    """A job that is still compiling keeps only the memory that its old blocks took, and no time of a rank's.
 
-    A job that waits is loaded later, so one that has run waits only where a put may lack time.
+    A job that waits is loaded later, so one that has run waits only where time or memory may be lacking.
     """
     own = job.version
     awaited = [
@@ -157,7 +159,18 @@ def _could_oust(registry: JobRegistry, job: FromWorker) -> bool:
     ]
     if not own.had_a_program and any(other.had_a_program for other in awaited):
         return True
-    return any(other.priority > own.priority for other in awaited) and not registry.has_time_to_copy_all()
+    is_below = any(other.priority > own.priority for other in awaited)
+    return is_below and not (registry.has_time_to_copy_all() and _all_fit_on_one_worker(registry, placement))
+
+
+def _all_fit_on_one_worker(registry: JobRegistry, placement: Placement) -> bool:
+    """Whether the smallest worker could hold all that the jobs have reserved, however uneven the blocks."""
+    shares = memory.divide(min(member.memory_limit_bytes or 0 for member in placement.members))
+    reserved = [record.reserved for record in registry.table.records.values() if record.serving]
+    task_bytes = sum(len(placement.members) * own.task_bytes + own.working_bytes for own in reserved)
+    room_bytes = min(shares.data_bytes, shares.common_bytes - shares.task_bytes)
+    data_bytes = sum(own.data_bytes + own.particle_bytes for own in reserved)
+    return task_bytes <= shares.task_bytes and data_bytes <= room_bytes
 
 
 def _has_older_directory(registry: JobRegistry, job: FromWorker) -> bool:

@@ -71,8 +71,11 @@ class Reservations:
         """By job id: the room for what does not depend on a backlog, such as state and static arrays."""
         for job, sizes in demand.kept_by_jobs:
             self.fixed[job] = self.fixed.get(job, self.nothing) + loads.of_ranks(sizes)
-        for job, rooms in _particle_rooms(demand.claims, loads.limits):
-            self.fixed[job] = self.fixed[job] + rooms
+        self.particle_bytes: dict[int, int] = {}
+        """By priority: the most that its room for particles reserves on a worker."""
+        for first, rooms in _particle_rooms(demand.claims, loads.limits):
+            self.fixed[first.job] = self.fixed[first.job] + rooms
+            self.particle_bytes[first.priority] = max(rooms)
         self.tasks_by_job: dict[int, Load] = {}
         self.at_once = {claim.pipeline: self._steps_at_once(claim.spec) for claim in demand.claims}
         """By pipeline: how many steps its executors may have under way."""
@@ -286,10 +289,10 @@ class Reservations:
         return self._renewed(spec, 1) + own_bytes
 
 
-def _particle_rooms(claims: Sequence[Claim], limits: Sequence[int]) -> Iterator[tuple[int, list[int]]]:
-    """Each priority's first job that reads particles, and by worker what their shared room reserves."""
+def _particle_rooms(claims: Sequence[Claim], limits: Sequence[int]) -> Iterator[tuple[Claim, list[int]]]:
+    """Each priority's first pipeline that reads particles, and by worker what their shared room reserves."""
     if readers := particle_rooms.readers_among([(claim.priority, claim.spec) for claim in claims]):
-        firsts = {claim.priority: claim.job for claim in reversed(claims) if claim.spec.reads_particles}
+        firsts = {claim.priority: claim for claim in reversed(claims) if claim.spec.reads_particles}
         rooms = {limit: [*particle_rooms.at_limit(limit, readers)] for limit in set(limits)}
         for above, own in enumerate(readers):
             yield firsts[own.priority], [rooms[limit][above].reserved_bytes for limit in limits]
