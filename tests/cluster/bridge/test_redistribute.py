@@ -16,6 +16,7 @@ from tailrace.scheduler.flow.newcomers import PREPARING_S
 from tailrace.scheduler.jobs.registry import RETAINED_JOBS
 from tests.cluster.commands import Command
 from tests.cluster.playing import published, values
+from tests.reasons import without_parent
 from tests.system import eventually
 
 SHAPE, RANKS = (8, 6), 3
@@ -114,7 +115,7 @@ def recipe(client):
 
 def check_table(table, name):
     assert list(table.step) == list(range(len(PHI)))
-    assert set(table.status.values) <= {"ok", "warmup"} and not any(table.reason.values)
+    assert set(table.status.values) <= {"ok", "warmup"} and not any(map(without_parent, table.reason.values))
     assert_allclose(table.value[table.status == "ok"], EXPECTED[name])
 
 
