@@ -1,6 +1,6 @@
 # 8306: A transposed lazy operand fails every step from a redistribution on
 
-State: fixed. Harm: stops. Found by the tester of values, a model.
+State: partly fixed. Harm: stops. Found by the tester of values, a model.
 
 ## How it showed
 
@@ -19,6 +19,7 @@ A call that cannot be noted for another cause, such as an operand with no pickle
 ## Test
 
 `test_so_does_a_transposed_array_as_an_operand_and_in_a_function` in `tests/unit/executor/copies/test_lazy_arrays.py`.
+`test_an_operand_without_a_pickle_is_refused_on_its_line_or_works_in_a_later_leg` in `tests/unit/executor/copies/test_lazy_arrays.py` shows what is left, and is an expected failure.
 
 ## Cost
 

@@ -1,6 +1,6 @@
 # 8901: `state is UNSET` is silently false
 
-State: fixed. Harm: wrong. Found by the tester of memory, a model.
+State: partly fixed. Harm: wrong. Found by the tester of memory, a model.
 
 ## How it showed
 
@@ -19,6 +19,7 @@ An object with contents that only a library compares, as `list.index` does, is n
 ## Test
 
 `test_a_state_that_shares_a_marker_with_its_function_is_refused` and its two neighbours in `tests/unit/graph/test_apply_state.py`.
+`test_a_marker_that_only_a_library_compares_is_refused_or_keeps_its_identity` in `tests/unit/graph/test_apply_state.py` shows what is left, and is an expected failure.
 
 ## Cost
 

@@ -1,6 +1,7 @@
 """`apply(state=)` gives what a plain loop over the steps gives."""
 
 from collections import Counter, defaultdict, deque
+from contextlib import suppress
 from copy import deepcopy
 from dataclasses import MISSING, dataclass, field
 from enum import Enum
@@ -221,3 +222,12 @@ def test_the_initial_state_of_a_scan_may_hold_functions_of_the_first_step(keys, 
 
     means = SIM.values(tailrace.scan(mean, packed(0, zeros), SIM["u"]))
     np.testing.assert_allclose(means[-1], DATA[:6].mean(axis=0))
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="bug 8901")
+def test_a_marker_that_only_a_library_compares_is_refused_or_keeps_its_identity():
+    def f(state, step):
+        return state, [ION].count(state[0])
+
+    with suppress(ValueError):
+        assert SIM.values(SIM["u"].apply(f, shape=(), dtype=float, state=[ION])) == [1] * 6

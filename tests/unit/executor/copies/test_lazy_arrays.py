@@ -253,3 +253,21 @@ def test_an_array_of_a_closed_dataset_keeps_its_values(tmp_path):
     copy = Copy([file], "it")
     xr.Dataset({"w": ("x", np.zeros(8))}).to_netcdf(path)
     assert copy.open().value(0)["w"].sum() == 8
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="bug 8306")
+def test_an_operand_without_a_pickle_is_refused_on_its_line_or_works_in_a_later_leg():
+    class Weights(np.ndarray):
+        def __reduce_ex__(self, protocol):
+            raise TypeError("it has no pickle")
+
+    sim = Simulation({"u": np.ones((1, 3))})
+    run = SimpleNamespace(id=Leg("run"), layouts=sim.layouts)
+    try:
+        analyses = {"operand": noting.noted_arrays(run)["u"] * np.arange(3.0).view(Weights)}
+    except (TypeError, ValueError):
+        return
+    try:
+        transcripts.rebuilt(analyses, run)
+    except ValueError as error:
+        raise AssertionError("it was accepted, and fails in the next leg") from error
