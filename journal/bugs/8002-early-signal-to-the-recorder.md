@@ -1,6 +1,6 @@
 # 8002: A recorder that gets SIGTERM before the workers leaves too early
 
-State: fixed. Harm: lost. Found by the tester of the feed and of SIGTERM, a model.
+State: partly fixed. Harm: lost. Found by the tester of the feed and of SIGTERM, a model.
 
 ## How it showed
 
@@ -21,6 +21,7 @@ After SIGTERM it saves whenever a state has moved. It leaves once no run is open
 ## Cost
 
 SIGTERM alone no longer ends a recorder during a run, and it says so. SIGINT does. Until it leaves, it writes every state that it has time for.
+A run that begins after a signalled recorder has left between runs has no recorder. That has no expected failure, since SIGTERM is meant to end a recorder between runs.
 
 ## A crash that the new test found
 

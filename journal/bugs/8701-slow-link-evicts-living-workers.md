@@ -16,4 +16,4 @@ None was tried. The tester suggests holding down and relieving a machine as a wh
 
 ## Test
 
-`tests/known/cases/slow_machines.py deep-queue` is an expected failure. On one machine it shows by chance.
+`tests/known/cases/slow_machines.py deep-queue` is an expected failure. On one machine it shows by chance: one of its first two runs had five evictions and seven steps without an alert, and the other passed.
