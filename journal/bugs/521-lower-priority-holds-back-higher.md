@@ -92,3 +92,5 @@ A running job may get no more steps once a higher one comes. An endless loop at 
 - A new lower job at first kept out of every step that was withheld from any other. After a cancel, that made a peek start 27 steps late, and an example of the manual fail. It now does so only while slots are short.
 - Slots went uncounted beside a suspended job, whose steps slow links had yet to carry away (seeds 3000477 and 3000587).
 - Counting slots only once a step is late failed with one slot: two offers were out by then (seed 3000073).
+
+Since the ranks sum after `put`, the test's link, which is 2.2 times too slow, happens to pass, and is a plain case. The bug still shows at 2.1 and from 2.3 to 2.5, so the expected failure has 2.4. All of those pass without the lower job.

@@ -287,8 +287,10 @@ def test_a_higher_job_that_reads_half_of_each_block_skips_no_step_on_a_slow_link
         ("eighth", 12, True),
         ("alternate", 3.3, True),
         ("most", 2.2, False),
+        ("most", 2.2, True),
+        ("most", 2.4, False),
         pytest.param(
-            "most", 2.2, True, marks=pytest.mark.xfail(strict=True, raises=AssertionError, reason="bug 521")
+            "most", 2.4, True, marks=pytest.mark.xfail(strict=True, raises=AssertionError, reason="bug 521")
         ),
     ],
 )
