@@ -203,6 +203,9 @@ class RankShell(Shell[Rank]):
         self._holds_gil = self._starvation.was_starved(now, self._due)
         return self._holds_gil
 
+    def note_sums(self, now: float) -> None:
+        self._starvation.note_sums(now)
+
     def was_held_up(self) -> bool:
         """Whether the background thread has been kept from running since the last put."""
         self._starvation.note_put(self.shortcut.began_at)

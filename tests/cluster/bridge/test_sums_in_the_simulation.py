@@ -1,5 +1,6 @@
 """A job with sums changes nothing about the simulation's process."""
 
+import ctypes
 import subprocess
 import sys
 import threading
@@ -11,6 +12,7 @@ import pytest
 import tailrace
 from tailrace.bridge.arrays.cutting import Cut
 from tailrace.bridge.state_machine import Rank
+from tailrace.bridge.timing import StarvationDetector
 from tests.system import PATIENCE_S, eventually
 
 RANK = """
@@ -92,3 +94,23 @@ def test_a_higher_alert_does_not_wait_for_a_lower_jobs_sum(cluster, client, monk
         assert bridge.wait_for_analysis(PATIENCE_S)
         bridge.put({"x": np.ones(block.shape)}, wait=False)
     assert had_tiles == [True]
+
+
+def test_put_lets_the_thread_sum_if_the_solver_holds_the_gil_for_less_than_a_tick(
+    cluster, client, monkeypatch
+):
+    """Each late waking counts as one for lack of the GIL, and no step is longer than a tick."""
+    monkeypatch.setattr(StarvationDetector, "_read_times", lambda _: None)
+    monkeypatch.setattr(StarvationDetector, "has_lacked_gil", False)
+    block, turns = tailrace.Block((64, 1 << 13), (0, 0), (64, 1 << 13), "float64"), []
+    field = np.ones(block.shape)
+    with tailrace.Bridge(cluster.address, rank=0, size=1, arrays={"x": block}) as bridge:
+        client.submit({"mean": client.array("x", timeout=PATIENCE_S).mean(axis=(1, 2))})
+        assert bridge.wait_for_analysis(PATIENCE_S)
+        assert bridge.put({"x": field}, wait=False).nbytes < field.nbytes
+        catch_up = bridge._shell.catch_up
+        monkeypatch.setattr(bridge._shell, "catch_up", lambda limit_s: turns.append(catch_up(limit_s)))
+        for _ in range(20):
+            ctypes.PyDLL(None).usleep(30_000)
+            bridge.put({"x": field}, wait=False)
+    assert turns
