@@ -47,7 +47,7 @@ node_watcher=$!
 members=scan-$SLURM_JOB_ID
 trap 'kill "$node_watcher"; scancel --name="$members"; tailrace stop "$POOL"' EXIT
 # At the time limit the recorders are saving, which `tailrace stop` would cut short.
-trap 'trap "" TERM; scancel --name="$members" || true; wait "$agents" || true; exit 143' TERM
+trap 'trap "" TERM EXIT; scancel --name="$members" || true; wait "$agents" || true; exit 143' TERM
 sbatch --wait --job-name="$members" --nodes=1 --array="0-$((${#drives[@]} - 1))" "$0" "$@" &
 array=$!
 wait -n "$agents" "$array" && exit_code=0 || exit_code=$?

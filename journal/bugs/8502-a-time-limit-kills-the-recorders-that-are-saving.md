@@ -16,6 +16,8 @@ A cluster that lives has a recorder. A leaving machine starts no scheduler and n
 
 A cluster that no rank has seen yet is ended by a leaving home, so that its member gets another place. The script no longer stops the pool when it has had SIGTERM itself, but waits for it.
 
+Under a real Slurm rows were still lost, for [a second cause](9305-slurms-time-limit-signals-a-pool-twice.md).
+
 ## Test
 
 `test_a_member_keeps_its_recorder_when_its_new_home_is_leaving_too` in `tests/cluster/pool/test_troubles.py`.

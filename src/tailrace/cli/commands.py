@@ -321,7 +321,7 @@ def watch(
     from tailrace.cli.watch import Form, Printer, ending_with_cluster, print_results
 
     form: Form = "json" if json else "text"
-    telling = Notify(notify, quiet_for) if notify else None
+    telling = Notify(notify, quiet_for, analysis) if notify else None
     if _pool_at(address, timeout):
         from tailrace.cli.watch_pool import PoolWatch
 

@@ -152,9 +152,10 @@ class PoolWatch:
         if (last := self._untold_run(key)) is None:
             return
         run, told = legs.whole_run(last.id), self._told_runs.get(key)
+        is_late = job.name in self._pool.report(key).late_jobs
         if job.keep:
             self._print_rest(job, legs.whole_run(told.id) if told else "", run, output, start)
-        elif not any(printed == run for printed, _ in output.next_steps):
+        elif not (is_late or any(printed == run for printed, _ in output.next_steps)):
             output.note(gap := f"No result of run {run} was read, and the job keeps none.")
             if output.notifier:
                 output.notifier.see_blindness(gap, run)

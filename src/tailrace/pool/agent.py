@@ -30,6 +30,7 @@ from tailrace.preload import ONE_THREAD
 from tailrace.recording.members import JSON_FILES
 from tailrace.scheduler.placement.assignment import MACHINE_SHARE
 from tailrace.worker.execution import executors
+from tailrace.worker.process import PATIENCE_S
 
 logger = logging.getLogger("tailrace")
 
@@ -95,11 +96,13 @@ class Agent:
         self.pool, self.settings, self._lock = pool, settings, lock
         self.plan, self.jobs = pool.plan(), pool.jobs()
         self.is_leaving = self.is_stopped = False
+        self._heeds_second_signal = False
+        """Slurm sends SIGTERM twice at a time limit. So, as with a worker, only a later one counts."""
         self._attendants: dict[str, Attendant] = {}
         """By cluster."""
         self._file = pool.machine_file(settings.machine.name)
         self._announced: PoolMachine | None = None
-        self._renewed_at = self._swept_at = 0.0
+        self._renewed_at = self._swept_at = self._signalled_at = 0.0
         self._earlier_stop = pool.last_stop()
 
     def run(self) -> None:
@@ -117,6 +120,8 @@ class Agent:
                     f"another `tailrace pool` has taken over as {self.settings.machine.name!r}"
                 )
             _despite_errors(self._turn, said)
+            if self.is_leaving:
+                self._offer_to_stop()
             time.sleep(POLL_S)
         self.is_stopped = True
         planner.join(2 * POLL_S)
@@ -128,8 +133,12 @@ class Agent:
         return self._lock.has_successor()
 
     def _leave(self, *_: object) -> None:
-        self.is_stopped, self.is_leaving = self.is_leaving, True
-        if self._attendants and not self.is_stopped:
+        self._signalled_at = self._signalled_at or time.monotonic()
+        self.is_stopped, self.is_leaving = self.is_stopped or self._heeds_second_signal, True
+
+    def _offer_to_stop(self) -> None:
+        if not self._heeds_second_signal and time.monotonic() >= self._signalled_at + PATIENCE_S:
+            self._heeds_second_signal = True
             logger.warning("waiting for this machine's members to move or end; signal again to stop at once")
 
     def _turn(self) -> None:

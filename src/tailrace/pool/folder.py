@@ -71,6 +71,8 @@ class MemberReport(Struct, frozen=True):
     """By job: why that is not served or not recorded."""
     saved: dict[str, str] = {}
     """By the id of a job that is not kept: where the analyst has saved its states."""
+    late_jobs: list[str] = []
+    """The names of those that came after the end of `run`, and so owe no result for it."""
 
 
 class PoolWatcher(Struct, frozen=True):
@@ -131,11 +133,8 @@ class PoolFolder:
     def plan(self) -> SeatingPlan:
         """That of another folder, from which this one was copied, counts for nothing."""
         plan = read(self.plan_file, SeatingPlan)
-        return (
-            plan
-            if plan and not self.is_copy_of(plan.folder)
-            else SeatingPlan(folder=paths.text_of(self.path))
-        )
+        plan = plan if plan and not self.is_copy_of(plan.folder) else SeatingPlan()
+        return msgspec.structs.replace(plan, folder=paths.text_of(self.path))  # It may have been renamed.
 
     def is_copy_of(self, folder: str) -> bool:
         """Machines may mount one folder under different paths, so only one that is there can be another."""

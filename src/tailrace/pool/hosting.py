@@ -20,7 +20,7 @@ from tailrace.pool.folder import MemberReport, PoolFolder, PoolJob
 from tailrace.pool.processes import Processes
 from tailrace.pool.seating import MemberSeat
 from tailrace.protocol.control.placement import Placement
-from tailrace.protocol.state.legs import Leg
+from tailrace.protocol.state.legs import Leg, whole_run
 from tailrace.recording.members import MemberRecordings
 from tailrace.worker.cluster.departure import irreplaceable_data
 
@@ -43,7 +43,7 @@ class Home:
         self._pool, self._files, self._processes, self._host = pool, pool.member(key), processes, host
         self._cluster, self._contact_file = cluster, cluster / "contact.json"
         self._lost_timeout_s = lost_timeout_s
-        self._given_file = cluster / "jobs.json"
+        self._given_file = cluster / "given.json"
         self._given = folder.read(self._given_file, dict[str, PoolJob]) or {}
         """By name: each job that the pool has begun to submit to this cluster, and has not finished with."""
         self._description = pool.description(key)
@@ -100,7 +100,7 @@ class Home:
             job.id: active[name].saved for name, job in wanted.items() if name in active and not job.keep
         }
         saved = self._report.saved | {job: directory for job, directory in saved.items() if directory}
-        self._note(MemberReport(self._report.run, holding, errors, saved))
+        self._note(replace(self._report, holding=holding, errors=errors, saved=saved))
         if is_over and not holding and (seat.is_wanted_back or not self.is_idle):
             self._due_at = self._due_at or time.monotonic()
             if time.monotonic() >= self._due_at + folder.SILENT_S or not self._is_being_read(
@@ -221,7 +221,10 @@ class Home:
 
     def _stop(self, client: Client, placement: Placement) -> None:
         """The scheduler refuses if a run or a job has come since `placement`, so nothing accepted is lost."""
-        self._note(replace(self._report, run=client.status().run or self._report.run))
+        if run := client.status().run:
+            jobs = listings.submitted(placement)
+            early = {job.name for job in jobs if whole_run(run.id) in job.whole_runs}
+            self._note(replace(self._report, run=run, late_jobs=sorted({job.name for job in jobs} - early)))
         if loops.call(client.directory.stop_cluster(placement.version)):
             self.has_ended = True
             self._files.cluster.unlink(missing_ok=True)

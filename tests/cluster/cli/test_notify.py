@@ -217,3 +217,28 @@ def test_a_watch_tells_of_a_member_that_came_and_went_during_its_pause(recipe, t
             assert watch.wait() == 0
     assert sorted(event["event"] for event in events(log) if event["member"] == "a") == told
     assert [line["step"] for line in map(json.loads, watch.out) if line["member"] == "a"] == [0, 1] * keeps
+
+
+def test_a_member_that_had_ended_before_the_submit_is_not_called_blind(recipe, tmp_path):
+    log = tmp_path / "told"
+    with tailrace.LocalPool(members=1, memory_limit="1GB") as local, tailrace.Pool(local.address) as pool:
+
+        def simulate(name):
+            with tailrace.Bridge(pool.address, rank=0, size=1, arrays={"phi": BLOCK}, simulation=name) as own:
+                put_all(own, 0, 9)
+
+        pool.submit(lambda arrays: {"phi": arrays["phi"]}, "earlier")
+        simulate("a")
+        assert run("submit", pool.address, recipe)[0] == 0
+        with pool.client("a") as client:
+            eventually(lambda: "guard" in [job.name for job in client.jobs()])
+        with Command("watch", pool.address, "guard", "--notify", f"cat >> {log}") as watch:
+            watch.line("Waiting for results")
+            simulate("b")
+            eventually(lambda: len(events(log)) >= 2)
+            pool.cancel("guard")
+            assert watch.wait() == 0
+    assert sorted((event["member"], event["event"]) for event in events(log)) == [
+        ("b", "closed"),
+        ("b", "fired"),
+    ]

@@ -70,3 +70,28 @@ def test_the_job_gives_up_the_workers_of_a_node_that_slurm_has_lost(tmp_path):
         slurm.lose("n2")
         eventually(lambda: (str(contact_file), "n2") in given_up())
         assert {node for _, node in given_up()} == {"n2"}
+
+
+@pytest.mark.slow
+def test_the_time_limit_loses_no_accepted_step(tmp_path):
+    shutil.copytree(EXAMPLE, tmp_path, dirs_exist_ok=True)
+    member, log = (tmp_path / "member.py").read_text(), tmp_path / "accepted"
+    noting = member.replace("bridge.put(", "receipt = bridge.put(").replace(
+        "        if has_converged :=",
+        "        receipt.wait(60)\n"
+        "        if receipt.status == 'accepted':\n"
+        "            print(receipt.step, file=open('accepted', 'a'))\n"
+        "        if has_converged :=",
+    )
+    (tmp_path / "member.py").write_text(noting)
+    variables = {"INTERFACE": "lo", "TOLERANCE": "0", "MOST_STEPS": "1000000"}
+    with tempfile.TemporaryDirectory() as folder, Slurm(Path(folder), 3) as slurm:
+        job = slurm.run("sbatch", "--parsable", "scan.sbatch", 0.6, cwd=tmp_path, **variables)
+        eventually(lambda: log.exists() and len(log.read_text().split()) > 20)
+        slurm.run("scontrol", "update", f"JobId={job}", "EndTime=now+1")
+        slurm.wait_for("TIMEOUT", "CANCELLED")
+    accepted = [*map(int, log.read_text().split())]
+    flux = tailrace.open_results(tmp_path / "results", simulation="drive_0.6")["flux"]
+    assert set(accepted) <= set(flux.step.values[np.isin(flux.status, ["ok", "warmup"])])
+    states = (tmp_path / "results" / "drive_0.6" / "states").glob("step-*")
+    assert max((int(path.name.split("-")[1]) for path in states), default=-1) >= accepted[-1]

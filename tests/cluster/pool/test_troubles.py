@@ -10,9 +10,12 @@ from pathlib import Path
 
 import numpy as np
 import pytest
+from msgspec.structs import replace
 
 import tailrace
+from tailrace.net import contact
 from tailrace.pool.folder import PoolFolder
+from tailrace.pool.seating import MemberSeat, SeatingPlan
 from tests.cluster.batch_jobs import RECIPE, bridge_at, put
 from tests.cluster.commands import Command, run
 from tests.cluster.pool.test_pool import await_end, latest, simulate, states, sums, totals
@@ -266,3 +269,41 @@ def test_a_table_names_the_results_that_it_leaves_out(pool, tmp_path, caplog):
     (tmp_path / ".members" / "b.json").unlink()
     assert tailrace.open_results(tmp_path)["sum"].member.values.tolist() == ["c"]
     assert all(f"lacks the results in {tmp_path / name}," in caplog.text for name in "ab")
+
+
+def test_a_repeated_sigterm_ends_the_members_only_once_the_pool_has_offered_that(tmp_path):
+    """At a time limit Slurm sends two, some milliseconds apart."""
+    with agent(tmp_path / "scan", "m1") as m1, tailrace.Pool(tmp_path / "scan") as pool:
+        pool.submit(totals, "flux", keep=tmp_path / "kept")
+        with bridge_at(pool.address, 0, simulation="a") as bridge:
+            put(bridge, range(2))
+            m1.process.terminate()
+            eventually(lambda: pool.machines()[0].is_leaving)
+            m1.process.terminate()
+            with pytest.raises(subprocess.TimeoutExpired):
+                m1.process.wait(3)
+            m1.line("signal again")
+            put(bridge, range(2, 4))
+            m1.process.terminate()
+            assert m1.wait() == 0
+
+
+def test_a_renamed_folder_keeps_its_plan_when_another_takes_its_old_name(tmp_path):
+    (old := PoolFolder(tmp_path / "scan")).lay_out()
+    contact.write(old.plan_file, old.plan())
+    renamed = PoolFolder(old.path.rename(tmp_path / "first-scan"))
+    contact.write(renamed.plan_file, replace(renamed.plan(), queue=["a"]))
+    old.lay_out()
+    assert renamed.plan().queue == ["a"]
+
+
+def test_a_seat_that_an_earlier_release_has_left_holds_up_no_member(tmp_path):
+    (folder := PoolFolder(tmp_path / "scan")).lay_out()
+    contact.write(folder.plan_file, SeatingPlan({"a": MemberSeat("left", "m1", ["m1", "m1"])}))
+    (folder.clusters / "left").mkdir()
+    contact.write(folder.clusters / "left" / "jobs.json", {"flux": "0123456789abcdef"})
+    with agent(folder.path, "m1"), tailrace.Pool(folder.path) as pool:
+        pool.submit(totals, "flux", keep=tmp_path / "kept")
+        simulate(pool.address, "a", range(3))
+        await_end(pool, "a")
+    assert recorded(tmp_path / "kept") == sums(3)

@@ -161,3 +161,11 @@ def test_a_stall_before_the_period_is_known_is_told_before_the_quiet_time_is_ove
     for now in range(300):
         notices.see_status(status(step=5, period_s=0), job(), {}, now)
     assert told(notices, 300) == [("stalled", 0)]
+
+
+@pytest.mark.parametrize(("watched", "events"), [(["hot"], [("blind", 0)]), (["cold"], [])])
+def test_only_a_watched_analysis_can_be_blind(watched, events):
+    notices = Notices("job", 600, 0, has_history=False, analyses=watched)
+    for now in range(30):
+        notices.see_status(status(step=now), job(behind=now), {}, now)
+    assert told(notices, math.inf) == events

@@ -39,8 +39,14 @@ class _Wait(NamedTuple):
 
 
 class Notices:
-    def __init__(self, job: str, quiet_s: float, now: float, *, has_history: bool) -> None:
-        """With `has_history`, runs that have ended before the first status are no news."""
+    def __init__(
+        self, job: str, quiet_s: float, now: float, *, has_history: bool, analyses: Collection[str] = ()
+    ) -> None:
+        """With `has_history`, runs that have ended before the first status are no news.
+
+        It tells of those `analyses`, or else of all.
+        """
+        self._analyses = analyses
         self._job, self._quiet_s, self._has_history = job, quiet_s, has_history
         self.endings: dict[str, EndReason] = {}
         """By run, for those whose end it has told: the reason, which is false for a closed one."""
@@ -147,7 +153,8 @@ class Notices:
             )
         if job and job.state == "refused":
             troubles["blind", ""] = f"the job is refused: {job.reason}"
-        alerts = [own for own in (job.analyses if job else ()) if self._is_alert.get(own.name, True)]
+        watched = (own for own in (job.analyses if job else ()) if own.name in (self._analyses or [own.name]))
+        alerts = [own for own in watched if self._is_alert.get(own.name, True)]
         owing = {alert.name: (alert.committed, alert.behind) for alert in alerts if alert.behind}
         if job and job.state == "starting" and (not self._is_alert or any(self._is_alert.values())):
             first_step = self._waits[""].step if "" in self._waits else run.step

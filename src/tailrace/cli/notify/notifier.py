@@ -33,6 +33,8 @@ class Notify(NamedTuple):
 
     command: str
     quiet_s: float
+    analyses: Collection[str] = ()
+    """Those that are watched, if not all are."""
 
 
 class WatchedMember(NamedTuple):
@@ -54,7 +56,9 @@ class Notifier:
         has_history: bool = True,
     ) -> None:
         self._command, self._address, self._job, self._member = notify.command, address, job, member
-        self._notices = Notices(job, notify.quiet_s, time.monotonic(), has_history=has_history)
+        self._notices = Notices(
+            job, notify.quiet_s, time.monotonic(), has_history=has_history, analyses=notify.analyses
+        )
         self._lock, self._is_leaving, self._resources = threading.Lock(), threading.Event(), ExitStack()
         self._client: Client | None = None
         self._running: list[subprocess.Popen[bytes]] = []
