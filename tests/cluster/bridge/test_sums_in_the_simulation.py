@@ -113,4 +113,4 @@ def test_put_lets_the_thread_sum_if_the_solver_holds_the_gil_for_less_than_a_tic
         for _ in range(20):
             ctypes.PyDLL(None).usleep(30_000)
             bridge.put({"x": field}, wait=False)
-    assert turns
+        assert turns

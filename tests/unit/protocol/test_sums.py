@@ -415,3 +415,13 @@ def test_no_other_job_changes_a_sum_of_a_slice_of_an_array_in_neither_order():
     steps = [plasma.draw(random.Random(0))]
     (alone,), (in_company,) = (plasma.results(some, steps, layouts)[0] for some in (specs[:1], specs))
     assert bits(alone.value) == bits(in_company.value)
+
+
+def test_a_step_sends_narrowed_elements_if_their_copy_for_a_sum_would_not_fit_in_its_buffer(large):
+    """The copy has the array's own type, which is twice as wide."""
+    narrow = large.arrays["f"].astype("float32")
+    specs = compile_job("", {"sum": narrow.sum(axis=VELOCITY), "elements": narrow[::2] + 0}, None).analyses
+    assert forms(large.contract(specs[:1]).largest) == [{"sum"}]
+    contract = large.contract(specs)
+    alone = contract.cut_for({0})
+    assert alone.size_bytes + alone.aside_bytes <= contract.largest.size_bytes == 4 * np.prod(BLOCK)

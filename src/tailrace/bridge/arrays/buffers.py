@@ -11,7 +11,7 @@ from math import ceil
 
 import numpy as np
 
-from tailrace.bridge.arrays.cutting import NOTHING_ASIDE, Arrays, Cut, Orders, RankContract
+from tailrace.bridge.arrays.cutting import NOTHING_ASIDE, SLACK_SHARE, Arrays, Cut, Orders, RankContract
 from tailrace.bridge.arrays.sums import GetStatics
 from tailrace.bridge.handoff import Handoff
 from tailrace.bridge.outbox import OutboxEntry
@@ -27,8 +27,6 @@ from tailrace.protocol.wire.documents import LEAST_SLOTS, buffer_slots
 from tailrace.protocol.wire.messages import TileCopy
 from tailrace.protocol.wire.tiles import ALIGN_BYTES, Clause
 
-SLACK_SHARE = 0.05
-"""Buffers may be too large by this share, so that they are not all replaced when a small job ends."""
 SPARE_SHARE, MOST_SPARE_BYTES = 1 / 64, 1 << 20
 """New buffers have this much to spare, so that they are not all replaced when a small job begins."""
 SMALL_SHARE, SMALL_STEPS = 1 / 16, 3

@@ -38,6 +38,8 @@ from tailrace.simd import _native
 Orders: TypeAlias = dict[int, bool]
 """By a part's offset in the piece, or by the key of a copy aside: whether it lies in Fortran order."""
 NOTHING_ASIDE = memoryview(bytearray())
+SLACK_SHARE = 0.05
+"""Buffers may be too large by this share, so that they are not all replaced when a small job ends."""
 
 
 class _Move(NamedTuple):
@@ -378,22 +380,30 @@ class RankContract:
 
     def _cut(self, asking: tuple[bool, ...], lent: frozenset[str]) -> Cut:
         if (asking, lent) not in self._cuts:
-            cut = self._new_cut(list(compress(self.clauses, asking)), lent)
+            clauses, aside_bytes = list(compress(self.clauses, asking)), self.largest.summands.most_bytes
+            cut = self._new_cut(clauses, lent)
             # Fewer pipelines may make more sums. Those replace elements, and so can have their room.
-            if cut.aside_bytes > self.largest.summands.most_bytes:
+            # That is too little if the elements are narrowed, or if the partial results are large.
+            room_bytes = (1 + SLACK_SHARE) * self.largest.size_bytes
+            if cut.aside_bytes > aside_bytes and cut.size_bytes + cut.aside_bytes > room_bytes:
+                cut = self._new_cut(clauses, lent, self.clauses)
+            if cut.aside_bytes > aside_bytes:
                 cut.keep_aside_in_piece()
             self._cuts[asking, lent] = cut
         return self._cuts[asking, lent]
 
-    def _new_cut(self, clauses: list[Clause], lent: frozenset[str]) -> Cut:
+    def _new_cut(self, clauses: list[Clause], lent: frozenset[str], beside: Sequence[Clause] = ()) -> Cut:
+        """Given all the clauses as `beside`, it makes only the sums that are made on a step for them all."""
+        chosen = pushdown.choose(self._requests(clauses), self._held, lent, self._requests(beside))
+        clauses = [replace(clause, reads=chosen[clause.pipeline]) for clause in clauses]
+        divided = tiles.divide(clauses, self._blocks)
+        return Cut(divided, self._declared, self._lists, clauses, self._make_kernels)
+
+    def _requests(self, clauses: Sequence[Clause]) -> list[pushdown.PipelineReads]:
         changing = {name for name, block in self._blocks.items() if not block.static}
-        requests = [
+        return [
             pushdown.PipelineReads(
                 clause.pipeline, clause.priority, [r for r in clause.reads if r.array in changing]
             )
             for clause in clauses
         ]
-        chosen = pushdown.choose(requests, self._held, lent)
-        clauses = [replace(clause, reads=chosen[clause.pipeline]) for clause in clauses]
-        divided = tiles.divide(clauses, self._blocks)
-        return Cut(divided, self._declared, self._lists, clauses, self._make_kernels)

@@ -47,16 +47,19 @@ class PipelineReads(NamedTuple):
 
 
 def choose(
-    requests: Sequence[PipelineReads], held: Mapping[str, RankHolding], lent: Container[str]
+    requests: Sequence[PipelineReads],
+    held: Mapping[str, RankHolding],
+    lent: Container[str],
+    judged: Sequence[PipelineReads] = (),
 ) -> dict[int, list[Read]]:
     """By pipeline: what the rank sends for it.
 
     The `lent` arrays are computed straight into the rank's buffers. Nothing passes over those anyway, so a
     summary is left to the workers if its elements go there for a pipeline of its own priority or a higher
-    one.
+    one. `judged` may hold these requests and further ones, which then decide together which sums are made.
     """
     ordered = sorted(requests, key=_urgency)
-    if verdicts := _judge_sums(ordered):
+    if verdicts := _judge_sums(judged or ordered):
         ordered = [own._replace(reads=_as_judged(own.reads, verdicts[own.priority])) for own in ordered]
     asked = dict.fromkeys(read for request in ordered for read in request.reads)
     sent = dict(zip(asked, _within_passes(asked, held), strict=True))
