@@ -1,6 +1,6 @@
 # 8009: An analysis that stalls and catches up leaves a marked checkpoint unsaved
 
-State: fixed. Harm: lost. Found by the tester of memory, a model.
+State: partly fixed. Harm: lost. Found by the tester of memory, a model.
 
 ## How it showed
 
@@ -19,6 +19,7 @@ The memory plan does not have these states. So up to 16 are wanted as long as th
 ## Test
 
 `test_an_analysis_that_catches_up_at_once_keeps_the_checkpoints_that_the_others_have_saved` in `tests/simulated/jobs/test_recorders.py`.
+Its case with no room and six whole checkpoints shows what is left, and is an expected failure.
 
 ## Cost
 

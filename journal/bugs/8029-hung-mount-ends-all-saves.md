@@ -20,6 +20,7 @@ A helper that *resumes* a state on such a machine is not covered by this.
 ## Test
 
 `test_the_other_holders_write_for_a_worker_whose_mount_hangs` in `tests/simulated/jobs/test_recorders.py`.
+`test_a_state_is_resumed_elsewhere_if_one_workers_mount_hangs` in `tests/simulated/jobs/test_recorders.py` shows what is left, and is an expected failure.
 
 ## Cost
 

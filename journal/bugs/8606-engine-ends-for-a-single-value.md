@@ -17,6 +17,7 @@ Rank 0 reports the value as missing, and begins no leg while no job reads it.
 ## Test
 
 `test_a_single_value_that_no_job_reads_may_go_missing` in `tests/cluster/engine/test_engine_errors.py`.
+`test_a_missing_single_value_fails_only_the_analysis_that_reads_it` in `tests/cluster/engine/test_engine_errors.py` shows what is left, and is an expected failure.
 
 ## Cost
 

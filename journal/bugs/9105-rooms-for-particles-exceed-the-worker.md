@@ -21,6 +21,7 @@ One arrangement is still refused. Two priorities have several readers each, only
 ## Test
 
 `tests/unit/scheduler/test_particle_rooms.py`. Its last test shows the arrangement that is still refused.
+`test_a_third_priority_fits_on_large_workers_below_two_with_several_readers` in `tests/unit/scheduler/test_particle_rooms.py` shows what is left, and is an expected failure.
 
 ## Cost
 

@@ -223,3 +223,10 @@ def test_a_stop_needs_a_signal_that_the_program_handles(launch, client):
             next(job.results("stop", timeout=PATIENCE_S))
         ended = launch(STOPPABLE.format("# ", False), 2, StopSignal="USR1", StepWait=0, FirstWait=0)
     assert ended.returncode == 0 and "no handler for SIGUSR1" in ended.stderr
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="bug 8606")
+def test_a_missing_single_value_fails_only_the_analysis_that_reads_it(launch, client):
+    with submitted(client, lambda arrays: sums(arrays) | {"nx": arrays["nx"]}, "read-once") as job:
+        launch(STEPS.format('step or stream.write("nx", np.array(4))'), 2).check_returncode()
+        assert [own.value for own in published(job.latest())["u"]] == [0, 4, 8, 12]

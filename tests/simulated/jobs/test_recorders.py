@@ -10,9 +10,9 @@ from tailrace.client import saving
 from tailrace.client.feed import listings
 from tailrace.protocol.control import memory
 from tailrace.protocol.control.jobs import FOREVER
-from tailrace.protocol.wire.campaign_messages import Follow, Pin, Recorded
+from tailrace.protocol.wire.campaign_messages import Follow, Pin, Recorded, Resume
 from tailrace.scheduler.jobs import pins, registry
-from tests.simulated.campaign import LENGTH, Campaign, Edition, HeadReader, Run, expected
+from tests.simulated.campaign import LENGTH, Campaign, Edition, HeadReader, HelperProcess, Run, expected
 from tests.simulated.users import Operator
 
 
@@ -223,7 +223,14 @@ def test_rare_saves_get_whole_checkpoints_though_one_analysis_is_far_behind(tmp_
     assert not (cursor.held or cursor.wanted) and len(cursor.watermark.checkpoints) == 2
 
 
-@pytest.mark.parametrize(("room_bytes", "whole"), [(pins.WANTED_BYTES, 6), (1, 1)])
+@pytest.mark.parametrize(
+    ("room_bytes", "whole"),
+    [
+        (pins.WANTED_BYTES, 6),
+        (1, 1),
+        pytest.param(1, 6, marks=pytest.mark.xfail(strict=True, raises=AssertionError, reason="bug 8009")),
+    ],
+)
 def test_an_analysis_that_catches_up_at_once_keeps_the_checkpoints_that_the_others_have_saved(
     tmp_path, monkeypatch, room_bytes, whole
 ):
@@ -307,3 +314,26 @@ def test_the_other_holders_write_for_a_worker_whose_mount_hangs(tmp_path, caplog
     assert f"worker {writer.name} on machine {writer.machine} hangs" in caplog.text
     world.run(2)
     assert save() < 5
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="bug 8029")
+def test_a_state_is_resumed_elsewhere_if_one_workers_mount_hangs(tmp_path, monkeypatch):
+    def hang_on_the_first_to_resume(helper, link, message, payload):
+        if isinstance(message, Resume) and not hung:
+            hung.add(helper.node.host.name)
+        if not (isinstance(message, Resume) and helper.node.host.name in hung):
+            receive(helper, link, message, payload)
+
+    earlier, campaign = Campaign(0), Campaign(0, day=1)
+    earlier.path, earlier.world.task_s, campaign.world.task_s = tmp_path, 0.001, 0.001
+    earlier.propose(Edition())
+    first = Run(earlier.world, "first", 0, 0.2)
+    earlier.world.run(20, first.is_admitted)
+    first.put()
+    earlier.world.run(20, lambda: first.position > 5)
+    earlier.save()
+    hung, receive = set(), HelperProcess.receive
+    monkeypatch.setattr(HelperProcess, "receive", hang_on_the_first_to_resume)
+    campaign.propose(Edition(), resume=str(tmp_path), resumed_runs=[earlier.placement.run])
+    second = Run(campaign.world, "second", 4, 1.0, follows=first.id)
+    assert campaign.world.run(120, second.is_admitted)

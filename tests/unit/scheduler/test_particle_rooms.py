@@ -88,3 +88,9 @@ def test_a_refusal_names_the_least_limit_although_the_rooms_grow_with_it():
 def test_a_refusal_says_so_if_no_limit_would_do():
     jobs = {2: [PARTICLES] * 2, 1: [OWN_CODE, PARTICLES], 0: [reading(100 * MB)]}
     assert reservations(jobs, 20 * GB).shortfall().startswith("no memory limit would do")
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="bug 9105")
+def test_a_third_priority_fits_on_large_workers_below_two_with_several_readers():
+    jobs = {2: [PARTICLES] * 2, 1: [OWN_CODE, PARTICLES], 0: [reading(100 * MB)]}
+    assert not reservations(jobs, 20 * GB).shortfall()
