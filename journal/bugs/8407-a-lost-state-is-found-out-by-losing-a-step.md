@@ -22,9 +22,9 @@ A step is written off only if its own input is lost. If the lost coordinators ma
 
 ## Cost
 
-A step that the lost coordinators had published, and that the scheduler had not heard of, is computed again. If the save is older than the lost state, the second value differs from the first, and names its gap. A reader gets only one of the two.
+The first version published a step again with another value. See [9501](9501-a-step-is-published-again-with-another-value.md): if the save is older than the lost state, a step that the lost workers may have had enters the state, and its result is missed.
 
 ## What did not work
 
-Keeping such a step's result back needs evidence that the old workers never had the step. A rank has that if its link had closed, but not if the link was only silent, so held steps would still have been written off.
+Keeping such a step's result back needs evidence that the old workers never had the step. A rank has that if its link had closed, but not if the link was only silent, so after a silence the held steps' results are missed.
 If the scheduler was lost too, and a worker with an older placement remains, the steps that the lost scheduler may have decided are still passed over before the recall.

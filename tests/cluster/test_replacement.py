@@ -351,6 +351,35 @@ def test_a_state_whose_holders_are_both_killed_goes_on_from_its_last_save(stack,
     np.testing.assert_allclose(mean.value.values.sum(axis=1), 1)
 
 
+@pytest.mark.slow
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="bug 9502")
+def test_a_recorder_that_is_signalled_as_it_starts_saves_the_steps_of_a_job_that_goes_on(
+    stack, path, tmp_path
+):
+    kept, hold, held = tmp_path / "kept", tmp_path / "hold", tmp_path / "held"
+    (tmp_path / "edge.py").write_text(
+        "import os, sys, time\n"
+        f"while 'submit' in sys.argv and os.path.exists({str(hold)!r}):\n"
+        f"    open({str(held)!r}, 'w').close()\n"
+        "    time.sleep(0.05)\n" + RECIPE
+    )
+    cluster, command = stack.enter_context(Allocation(path)), ("submit", path, tmp_path / "edge.py")
+    (first := stack.enter_context(Command(*command, "--keep", kept))).line("Recording job")
+    with Simulation(path) as simulation:
+        first.line("Saved the states")
+        first.process.kill()
+        hold.touch()
+        recorder = stack.enter_context(Command(*command, "--keep", kept))
+        eventually(lambda: held.exists() and simulation.steps("accepted")[-1] > last_save(kept))
+        recorder.process.terminate()
+        cluster.send(signal.SIGTERM)
+        hold.unlink()
+        recorder.wait()
+        is_saved = last_save(kept) >= simulation.steps("accepted")[-1]
+        cluster.kill()
+    assert is_saved
+
+
 def listens_on(pid, ports):
     return any(
         own.status == "LISTEN" and own.laddr.port in ports for own in psutil.Process(pid).net_connections()

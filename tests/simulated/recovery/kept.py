@@ -34,8 +34,11 @@ class Kept(Campaign):
         for _ in self.old:
             self.cluster.add_worker()
 
-    def check(self, first_step, lacking):
-        """Each step from the first has its value, and that lacks only these earlier steps, and names them."""
+    def check(self, first_step, lacking, missed=()):
+        """Each step from the first has its value, and that lacks only these earlier steps, and names them.
+
+        The `missed` steps have no result, but are in the later values.
+        """
         self.run.end(killed=False)
         for name in NAMES:
             pipeline = self.placement.jobs[-1].by_name()[name].id
@@ -43,8 +46,9 @@ class Kept(Campaign):
             assert self.world.run(LONG_S, lambda reader=reader: reader.done)
             results = [got for got in reader.reading.results if got.step >= first_step]
             assert [(got.step, got.status) for got in results] == [
-                (step, "ok") for step in range(first_step, self.run.position)
+                (step, "ok") for step in range(first_step, self.run.position) if step not in missed
             ]
+            assert set(missed) <= set(reader.reading.missed)
             for got in results:
                 weights = [self.weights[step] for step in range(got.step + 1) if step not in lacking]
                 assert (got.value, named_gaps(got.reason)) == (expected(name, weights, Edition()), {*lacking})

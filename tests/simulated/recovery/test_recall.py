@@ -5,9 +5,11 @@ import pytest
 from tailrace.campaign import files
 from tailrace.protocol.wire import messages as m
 from tailrace.protocol.wire.campaign_messages import Recalled
+from tests.simulated.campaign import HeadReader
 from tests.simulated.recovery.kept import Kept
 from tests.simulated.scenario import LONG_S
 from tests.simulated.users import Operator
+from tests.simulated.world import both_ways
 
 
 @pytest.mark.parametrize("unsaved", [0, 3])
@@ -37,7 +39,33 @@ def test_the_steps_that_only_the_ranks_held_are_analysed(tmp_path, loss, unsaved
     assert story.world.run(LONG_S, story.cluster.is_repaired)
     story.world.run(5)
     story.put_until(20)
-    story.check(8 + unsaved, lacking=range(8, 8 + unsaved))
+    # The ranks sent step 11 before their links closed, and every step if those only fell silent.
+    maybe_published = range(11, 14 if loss == "given up" else 12)
+    story.check(8 + unsaved, lacking=range(8, 8 + unsaved), missed=maybe_published if unsaved else ())
+
+
+@pytest.mark.parametrize("unsaved", [0, 3])
+def test_a_result_that_the_scheduler_has_not_heard_of_gets_no_other_value(tmp_path, unsaved):
+    story = Kept(tmp_path)
+    world, last = story.world, 8 + unsaved
+    story.put_until(last)
+    pipeline = story.placement.jobs[-1].by_name()["total"].id
+    before = world.start("earlier reader", HeadReader(world, pipeline, "total"))
+    world.run(1)
+    world.cuts |= both_ways(story.old, [story.cluster.scheduler])
+    story.run.stop = last + 1
+    story.run.put()
+    assert world.run(1, lambda: before.machine.reading.results[-1].step == last)
+    for node in [*story.old, before]:
+        world.kill(node)
+    story.replace_workers()
+    world.run(20)
+    for node in story.old:
+        world.start(f"operator of {node}", Operator(world, m.GiveUp(node.machine.member.name)))
+    assert world.run(LONG_S, story.cluster.is_repaired)
+    world.run(5)
+    story.put_until(20)
+    story.check(last, lacking=range(8, last), missed=[last] if unsaved else ())
 
 
 def test_a_restart_whose_state_died_with_the_workers_goes_on_from_the_last_save(tmp_path):

@@ -64,6 +64,10 @@ class RunSession:
         self.catches_up_until = 0
         """While it offers the steps that it holds from an earlier cluster: the tick at which it gives up."""
         self._machine, self._rank, self._outbox, self._statics = machine, rank, outbox, statics
+        self._unlinked_from: int | None = None
+        """While it has no link to a primary: the first step that it has put since."""
+        self._unsent_from: int | None = None
+        """As in `RankStatus`."""
         self._admitted_before = frozenset[int]()
         """The steps on offer that an earlier epoch admitted."""
         self._adopted = (NO_REVISION, 0)
@@ -160,11 +164,11 @@ class RunSession:
                 del self._static_copies[step]
         if assignment.epoch != self.assignment.epoch:
             self._admitted_before = self._admitted_before.union(self.schedule.admitted)
-            self._adopted = (NO_REVISION, 0)
+            self._adopted, self._unsent_from = (NO_REVISION, 0), self._unlinked_from
             for step, copy in self._static_copies.items():
                 if not ((entry := self._outbox.entries.get(step)) and entry.copies):
                     self._add(copy, b"", sent=True)  # It is resent only if asked for.
-        self.assignment = assignment
+        self.assignment, self._unlinked_from = assignment, None
         self.report_again()
 
     def report_again(self) -> None:
@@ -189,6 +193,8 @@ class RunSession:
             self.lost_from = None
         elif self.lost_from is None:
             self.lost_from = solver.position
+        if self._unlinked_from is None and self.links.primary is None and self.links.bulk is None:
+            self._unlinked_from = solver.position
         if buffers.clauses and self.is_leg_over:
             self.assign(self.assignment)
         buffers.adopt_contract()
@@ -345,6 +351,7 @@ class RunSession:
             self.voter.standing
             if self._is_up_to_date and low == solver.position and not self.wants_news
             else None,
+            self._unsent_from,
         )
         is_early = clock_s - self._told_at < (QUIET_S if self._rank else FIRST_RANK_QUIET_S)
         self.owes_report = is_early and told is not None and self._has_only_skipped(status, told)

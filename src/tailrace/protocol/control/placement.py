@@ -200,6 +200,8 @@ class Pipeline(Struct, frozen=True, omit_defaults=True):
     """The ids of its coordinators at the last fence, while neither answers. It stands still meanwhile."""
     forfeited: int = 0
     """Both coordinators were lost, and may have published up to this step. State restarts only past it."""
+    forfeited_from: int = 0
+    """The first of those steps that the scheduler had not heard of."""
     ranks: int | None = None
     """The size of its run. None stands for that of the present run."""
     concurrent: int = 1

@@ -228,6 +228,8 @@ class ProgressReport(Message):
     """The run's checkpoints and times. Only the root reports them."""
     serial: int = FOREVER
     """The serial of the latest run state that every worker has, and that no fault can therefore undo."""
+    unsent_from: int = 0
+    """No rank has sent this step or a later one in an earlier epoch, since their links had closed."""
 
     @property
     def present(self) -> bool:
@@ -252,6 +254,7 @@ class ProgressReport(Message):
             timings=self.timings,
             clock=self.clock or other.clock,
             serial=min(self.serial, other.serial),
+            unsent_from=max(self.unsent_from, other.unsent_from),
         )
 
     def adds_to(self, sent: "ProgressReport") -> bool:

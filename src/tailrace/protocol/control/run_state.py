@@ -208,7 +208,7 @@ class RunState(Message):
     awaits_workers: bool = False
     """Every copy within reach is in its place, but silent workers may have further ones."""
     rerouted: int = FOREVER
-    """Every rank had reached its primary of this epoch before this step.
+    """Every rank had reached its primary of this epoch before this step, or had lost its earlier links.
 
     No lost worker can therefore have published this step or a later one.
     """

@@ -267,13 +267,13 @@ class Admission:
             aborted=endings.graver(old.aborted, ranks.why_not_closed(self._first_disconnected)),
             unknown_before=reached if self.verdicts_unknown and progress.present else old.unknown_before,
         )
-        is_rerouted = progress.present and not ranks.left
+        rerouted = min(reached, progress.unsent_from) if progress.present and not ranks.left else FOREVER
         return replace(
             run_state,
             schedule=schedule,
             revision=progress.revision,
             end=run_state.end if ranks.putting else reached,
-            rerouted=min(run_state.rerouted, reached) if is_rerouted else run_state.rerouted,
+            rerouted=min(run_state.rerouted, rerouted),
             vacated=run_state.vacated or not ranks.active,
         )
 

@@ -46,13 +46,17 @@ def resumed(
     ]
     resume = max(committed, min(held, key=_step, default=committed), key=_step)
     if held and not verdicts_unknown:
+        if run_state.schedule.epoch >= pipeline.fences[-1][0]:  # The next epoch will know of no such bound.
+            pipeline = replace(pipeline, forfeited=min(pipeline.forfeited, run_state.rerouted))
         return _fenced(pipeline, resume, epoch)
     if cursor is None:
         return _fenced(pipeline, pipeline.resume, epoch)
     if not (verdicts_unknown or silent.isdisjoint(coordinators)):
         return replace(pipeline, resume=resume, silent_coordinators=coordinators)
     forfeited = max(run_state.schedule.reached + 1, run_state.schedule.after_promised)
-    return _fenced(replace(pipeline, forfeited=forfeited), replace(resume, state_version=FORFEIT), epoch)
+    forfeited_from = pipeline.forfeited_from if resume.step < pipeline.forfeited else resume.step
+    pipeline = replace(pipeline, forfeited=forfeited, forfeited_from=forfeited_from)
+    return _fenced(pipeline, replace(resume, state_version=FORFEIT), epoch)
 
 
 def _fenced(pipeline: Pipeline, resume: Watermark, epoch: int) -> Pipeline:

@@ -237,6 +237,7 @@ def count_votes(
     admitted = admitted.union(*{status.admitted for status in known})
     admitted = admitted.intersection(offer.step for offer in run_state.schedule.offers)
     positions = {session.reached for session in sessions.values()} | {status.position for status in known}
+    unsent_from = {session.status and session.status.unsent_from for session in sessions.values()}
     phases = {status.phase for status in voters}
     adoptions = {
         (
@@ -275,4 +276,5 @@ def count_votes(
             any(not sessions[rank].was_cut_off for rank in disconnected),
         ),
         stall_s=max([0.0, *{status.stall_s for status in known}]),
+        unsent_from=max([0, *(FOREVER if step is None else step for step in unsent_from)]),
     )

@@ -239,6 +239,9 @@ class Coordinator:
             state_version = None if ended.restart and not unsure else state_version
         else:
             return False
+        if self._may_contradict(ended):  # The state takes the step in, but its result is missed.
+            unsure, payload = True, b""
+            ended = replace(ended, status="lost", reason="")
         capture_index, reason = self._index_capture(ended)
         if self._awaits_recorder(capture_index):
             return False
@@ -269,7 +272,7 @@ class Coordinator:
             watermark = replace(watermark, remark=joined_remarks(watermark.remark, side_states.NO_PLACE))
         if watermark.state_version is not None:
             watermark = _noting_failure(watermark, step)
-        if unsure and self._has_scans and state_version not in (None, FORFEIT):
+        if unsure and self._has_scans and state_version not in (None, FORFEIT, step):
             watermark = _noting_gap(watermark, step, self._pipeline.steps.stride)
         if self._past and state_version == step:
             watermark = _with_reads(watermark, self._past, ended.reads)
@@ -283,6 +286,19 @@ class Coordinator:
         self._write(watermark, status, reason, time, payload, ended.numbers if self._steers else None, shift)
         self._services.tell(self._view.me, m.NextState(self._pipeline.id, self._written), b"")
         return True
+
+    def _may_contradict(self, ended: m.StepEnded) -> bool:
+        """Whether lost coordinators may have published the step, from a state that this one falls short of."""
+        pipeline, first = self._pipeline, self._pipeline.forfeited_from
+        if ended.step >= min(pipeline.forfeited, self._run_state.rerouted):
+            return False
+        if self._past is None or not self._view.directory_of(pipeline):
+            return False
+        if not self._has_scans:
+            return ended.status == "warmup"
+        state = self._with_past(self._written)
+        is_afresh = state.since is None or state.since >= first
+        return is_afresh or state.coverage.has_gap_from(first - pipeline.steps.stride)
 
     def _may_recall(self, step: int) -> bool:
         """Whether a saved state could take the place of the lost one. A damaged file is not tried again.

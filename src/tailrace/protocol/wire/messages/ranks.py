@@ -131,6 +131,8 @@ class RankStatus(Message):
     room: RoomVotes | None = None
     """None if the rank declares no particles."""
     standing: StandingVote | None = None
+    unsent_from: Step | None = None
+    """None if it was still linked to a primary when this epoch came."""
 
     def is_news_after(self, told: "RankStatus") -> bool:
         """Whether this status is worth sending after `told`.
