@@ -288,7 +288,7 @@ class Coordinator:
         return True
 
     def _may_contradict(self, ended: m.StepEnded) -> bool:
-        """Whether lost coordinators may have published the step, from a state that this one falls short of."""
+        """Whether lost coordinators may have published the step, from a fuller state than this one."""
         pipeline, first = self._pipeline, self._pipeline.forfeited_from
         if ended.step >= min(pipeline.forfeited, self._run_state.rerouted):
             return False
