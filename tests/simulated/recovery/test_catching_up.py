@@ -24,9 +24,11 @@ def in_a_new_cluster(analysis="total"):
 
 
 def steps_with(story, status):
-    """Every rank must have the same steps."""
-    (steps,) = {tuple(n.step for n, _ in own if n.status == status) for own in story.simulation.receipts}
-    return steps
+    """Every rank must have the same steps, but for published ones whose verdict was still on its way."""
+    by_rank = [{n.step for n, _ in own if n.status == status} for own in story.simulation.receipts]
+    common = set.intersection(*by_rank)
+    assert set.union(*by_rank) - common <= {got.step for got in story.results if got.status == "ok"}
+    return tuple(sorted(common))
 
 
 def values_until_live(story, analysis):

@@ -237,7 +237,7 @@ def count_votes(
     admitted = admitted.union(*{status.admitted for status in known})
     admitted = admitted.intersection(offer.step for offer in run_state.schedule.offers)
     positions = {session.reached for session in sessions.values()} | {status.position for status in known}
-    unsent_from = {session.status and session.status.unsent_from for session in sessions.values()}
+    unsent_from = {own.status.unsent_from if own.status else None for own in sessions.values()}
     phases = {status.phase for status in voters}
     adoptions = {
         (
