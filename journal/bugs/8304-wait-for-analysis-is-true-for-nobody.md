@@ -15,6 +15,7 @@ Steps are promised ahead, and stay admitted when their job is cancelled. A new j
 The schedule says from which step a running job is served. For an earlier step whose readers are gone, `wait_for_analysis` waits while no job has started, and is false at once when one has started after it.
 
 Such a step is still `accepted`, as in [3222](3222-a-step-is-accepted-for-nobody.md).
+If the cancelled job had a stride, `wait_for_analysis` is still true for the promised steps between its own, which had no readers to lose. The tester of the fixes to the answers, a model, found that.
 
 ## Test
 

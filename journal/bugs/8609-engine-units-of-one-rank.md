@@ -1,6 +1,6 @@
 # 8609: An array whose `units` only rank 0 defines is not served
 
-State: fixed. Harm: stops. Found by the tester of clients and connectors, a model.
+State: partly fixed. Harm: stops. Found by the tester of clients and connectors, a model.
 
 ## How it showed
 
@@ -17,6 +17,7 @@ A rank without units has no opinion, with any bridge. Ranks that state different
 ## Test
 
 `test_one_rank_may_state_the_units_for_all` in `tests/unit/graph/test_labels.py`.
+`test_one_rank_may_state_the_units_of_a_column_for_all` in `tests/cluster/engine/test_engine_outputs.py` shows what is left, and is an expected failure.
 
 ## Cost
 

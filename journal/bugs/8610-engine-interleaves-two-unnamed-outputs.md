@@ -1,6 +1,6 @@
 # 8610: Two IOs with one address are interleaved into one run
 
-State: fixed. Harm: wrong. Found by the tester of clients and connectors, a model.
+State: partly fixed. Harm: wrong. Found by the tester of clients and connectors, a model.
 
 ## How it showed
 
@@ -17,6 +17,7 @@ Without openPMD a run belongs to the output that began it: its `Output`, or else
 ## Test
 
 `test_a_second_output_is_refused_and_spoils_no_step_of_the_first` in `tests/cluster/engine/test_engine_outputs.py`.
+`test_two_files_that_one_io_appends_to_in_turns_are_not_one_run` in `tests/cluster/engine/test_engine_outputs.py` shows what is left, and is an expected failure.
 
 ## Cost
 

@@ -1,6 +1,6 @@
 # 8611: `FirstStep` is ignored for a process' second run
 
-State: fixed. Harm: wrong. Found by the tester of clients and connectors, a model.
+State: partly fixed. Harm: wrong. Found by the tester of clients and connectors, a model.
 
 ## How it showed
 
@@ -17,6 +17,7 @@ A `FirstStep` that has changed, and is not the next step anyway, ends the presen
 ## Test
 
 `test_a_new_first_step_is_believed` in `tests/cluster/engine/test_engine_outputs.py`.
+`test_a_second_rollback_to_the_same_step_is_believed` in `tests/cluster/engine/test_engine_outputs.py` shows what is left, and is an expected failure.
 
 ## Cost
 

@@ -1,6 +1,6 @@
 # 8619: `replay` plays zeros for a missing source of an HDF5 virtual dataset
 
-State: fixed. Harm: wrong. Found by the tester of clients and connectors, a model.
+State: partly fixed. Harm: wrong. Found by the tester of clients and connectors, a model.
 
 ## How it showed
 
@@ -17,6 +17,7 @@ HDF5 reads what it cannot open as the fill value, and the end of a short raw fil
 ## Test
 
 `test_a_virtual_dataset_needs_its_sources_unless_it_fills_with_nan` in `tests/unit/client/test_saved_formats.py`. So is `test_a_raw_file_of_hdf5_must_be_whole`.
+`test_a_virtual_dataset_needs_its_sources_whichever_library_opens_it` in `tests/unit/client/test_saved_formats.py` shows what is left, and is an expected failure.
 
 ## Cost
 

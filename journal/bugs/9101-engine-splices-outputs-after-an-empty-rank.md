@@ -20,4 +20,4 @@ An empty `Put` counts. A rank also counts the files that it has passed over or t
 
 ## Cost
 
-On several ranks without `BeginStep`, an empty file begins a leg, so the next step is usually skipped unless `StepWait` is set. `Join` has a further field.
+On several ranks without `BeginStep`, an empty file begins a leg, so the next step is skipped if an analysis is behind, unless `StepWait` is set. `Join` has a further field.

@@ -47,3 +47,21 @@ def test_nor_is_such_a_step_accepted():
         job.cancel()
         eventually(lambda: not bridge.wait_for_analysis(0))
         assert bridge.put(field).status == "skipped"
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="bug 8304")
+def test_it_is_false_between_the_steps_of_a_cancelled_job_with_a_stride():
+    blocks, field = {"u": tailrace.Block((4,), (0,), (4,), "f8")}, {"u": np.ones(4)}
+    with (
+        tailrace.LocalCluster(workers=1) as cluster,
+        tailrace.Client(cluster.address) as client,
+        tailrace.Bridge(cluster.address, rank=0, size=1, arrays=blocks) as bridge,
+    ):
+        job = client.submit({"u": client.array("u")[::3]})
+        for _ in range(12):
+            bridge.wait_for_analysis()
+            bridge.put(field)
+        job.cancel()
+        eventually(lambda: not bridge.wait_for_analysis(0))
+        bridge.put(field)
+        assert not bridge.wait_for_analysis(0)

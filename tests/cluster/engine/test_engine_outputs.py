@@ -203,3 +203,35 @@ print(len(signals))
         ended = launch(WRITE + program, 2, StopSignal="USR1", FirstWait=0)
     ended.check_returncode()
     assert "1" in ended.stdout.split()
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="bug 8610")
+def test_two_files_that_one_io_appends_to_in_turns_are_not_one_run(launch, client):
+    with submitted(client, peaks, "one-io-in-turns") as job:
+        launch(WRITE + IN_TURNS.replace('new_io("other")', "io"), 2).check_returncode()
+        assert 100 not in values(published(job.latest())["peak"])
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="bug 8611")
+def test_a_second_rollback_to_the_same_step_is_believed(launch, client):
+    program = """
+for steps in [0, 1, 2], [1, 2], [1, 2]:
+    io.set_parameter("FirstStep", str(steps[0]))
+    with adios2.Stream(io, "unused", "w") as stream:
+        for step in steps:
+            write(stream, step)
+"""
+    with submitted(client, peaks, "second-rollback") as job:
+        launch(WRITE + program, 2).check_returncode()
+        assert [result.step for result in published(job.latest())["peak"]] == [1, 2]
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="bug 8609")
+def test_one_rank_may_state_the_units_of_a_column_for_all(launch):
+    program = """
+if rank == 0:
+    io.define_attribute("e/x/units", "m")
+with adios2.Stream(io, "unused", "w") as stream:
+    stream.write("e/x", np.ones(2), [4], [2 * rank], [2])
+"""
+    assert "disagree" not in launch(program, 2, Particles="e", FirstWait=3).stderr

@@ -231,3 +231,27 @@ def test_a_marker_that_only_a_library_compares_is_refused_or_keeps_its_identity(
 
     with suppress(ValueError):
         assert SIM.values(SIM["u"].apply(f, shape=(), dtype=float, state=[ION])) == [1] * 6
+
+
+def no_peaks():
+    return []
+
+
+def note_peak(peaks, step):
+    if step.argmax() == step.argmin():
+        peaks["flat"] = no_peaks()
+    peaks["all"].append(step.max())
+    return peaks, len(peaks["all"])
+
+
+@pytest.mark.xfail(strict=True, raises=ValueError, reason="bug 9602")
+def test_a_state_may_share_a_factory_that_nothing_compares():
+    counts = SIM["u"].apply(note_peak, shape=(), dtype=int, state=defaultdict(no_peaks))
+    assert SIM.values(counts) == [1, 2, 3, 4, 5, 6]
+
+
+def test_the_refusal_of_a_shared_function_names_a_way_out_that_works():
+    with pytest.raises(ValueError, match="a lambda that calls it"):
+        SIM["u"].apply(note_peak, shape=(), dtype=int, state=defaultdict(no_peaks))
+    counts = SIM["u"].apply(note_peak, shape=(), dtype=int, state=defaultdict(lambda: no_peaks()))
+    assert SIM.values(counts) == [1, 2, 3, 4, 5, 6]

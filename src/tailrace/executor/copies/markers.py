@@ -41,10 +41,15 @@ class Markers(NamedTuple):
         compared = _keys_in(in_state).union(map(id, self.compared))
         for item in self.objects:
             if id(item) in shared and id(item) in compared:
+                other = (
+                    "a lambda that calls it"
+                    if isinstance(item, FunctionType)
+                    else "a copy.copy() of it, or make its class a dataclass"
+                )
                 raise ValueError(
                     f"the state and its function share {item!r}, which equals only itself. The state is "
                     "copied on each step, so the two would differ. As a marker or a key, use None, a string "
-                    "or an Enum. Otherwise give the state a copy.copy() of it, or make its class a dataclass"
+                    f"or an Enum. Otherwise give the state {other}"
                 )
 
 

@@ -101,6 +101,24 @@ class EngineBridge(Bridge):
         outbox = self._machine.outbox
         self._shell.wait(lambda: not (self.has_cluster and outbox.pending()), TIMEOUTS.abandon * TICK_S)
 
+    def is_kept_up_with(self, timeout_s: float) -> bool:
+        """Whether the next step is admitted, and all steps before it are analysed.
+
+        The cluster holds back its schedules until a rank asks, so it waits that long for a yes.
+        """
+        machine = self._machine
+
+        def is_analysed() -> bool:
+            if machine.session is None or not machine.admitted:
+                return False
+            schedule = machine.session.schedule  # A recipe that is preparing may be busy with an earlier leg.
+            return not schedule.preparing and all(step >= self.position for step in schedule.uncommitted)
+
+        if self.has_cluster:
+            self._shell.wait(is_analysed, timeout_s)
+        with self._lock:
+            return is_analysed()
+
     def wait_for_commits(self) -> None:
         """Waits until the steps that this rank has put are committed, which takes the slower ranks too."""
 

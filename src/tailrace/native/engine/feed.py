@@ -152,11 +152,11 @@ class Feed:
             return
         # A code adds an output where it writes a checkpoint out of turn.
         follows_checkpoint = follows_irregular or settings.has_checkpoint(self._regular_iteration, iteration)
-        may_have_moved = self._go_to(step, iteration)
+        is_patient = self._go_to(step, iteration)
         if self._has_put and follows_checkpoint:
             self.bridge.mark_step_before()
         self._has_put = True
-        self._put(step, latest is None or may_have_moved, self._is_checkpoint(iteration))
+        self._put(step, latest is None or is_patient, self._is_checkpoint(iteration))
 
     def put_held(self) -> None:
         """The run is ending. A restart replaces a last output that is not regular."""
@@ -165,9 +165,9 @@ class Feed:
         if self._held:
             (iteration, step), self._held = self._held, None
             self.is_flowing &= self.bridge.has_cluster
-            may_have_moved = self._go_to(step, iteration)
+            is_patient = self._go_to(step, iteration)
             self.bridge.mark_irregular()
-            self._put(step, may_have_moved, is_checkpoint=False)
+            self._put(step, is_patient, is_checkpoint=False)
 
     def _leave_out_held(self) -> None:
         assert self._held
@@ -187,9 +187,13 @@ class Feed:
         return self._step_offset + self._settings.step_at(iteration)
 
     def _go_to(self, step: SortedStep, iteration: int) -> bool:
-        """Brings the bridge to the output's step and blocks. Returns whether the blocks may have moved."""
+        """Brings the bridge to the output's step and blocks. Returns whether that step has `FirstWait`.
+
+        A new leg waits for the analyses' backlog. So unless the user has asked for the leg, the program
+        waits for it only if there is none.
+        """
         skipped_steps = self._number_of(iteration) - self.bridge.position
-        may_have_moved = self._settings.may_redistribute(self._regular_iteration, iteration)
+        is_patient = may_have_moved = self._settings.may_redistribute(self._regular_iteration, iteration)
         self._regular_iteration = iteration
         self._leave_out_changed(step, may_have_moved)
         lost = step.faults.keys() & {*self._boxes, *self._species, *self.statics}
@@ -198,12 +202,18 @@ class Feed:
         if may_have_moved or is_unsure or skipped_steps > 0 or not all(map(self._is_unread_value, lost)):
             if lost and not is_unsure:
                 self._latest_fault = step.faults[min(lost)]
+            if not may_have_moved and self.bridge.is_kept_up_with(self._time_for_news_s()):
+                is_patient = self.is_flowing = True
             declared = self._declaration(step)
             self._adopt(step)
             self.bridge.redistribute_and_skip(declared, self._terms_of_leg(), skipped_steps)
             self._has_waited = False
         self._note_faults(step)
-        return may_have_moved
+        return is_patient
+
+    def _time_for_news_s(self) -> float:
+        settings = self._settings
+        return min(settings.put_timeout, settings.first_wait) if self.is_flowing else 0
 
     def _is_unread_value(self, name: str) -> bool:
         """A single value is rank 0's alone, so the other ranks would not join a leg without it."""
