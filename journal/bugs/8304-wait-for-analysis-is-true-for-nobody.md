@@ -19,7 +19,7 @@ If the cancelled job had a stride, `wait_for_analysis` is still true for the pro
 
 ## Test
 
-`tests/cluster/bridge/test_waiting_after_a_cancel.py`.
+`tests/cluster/bridge/test_waiting_after_a_cancel.py`, whose expected failures show what is left.
 
 ## Cost
 

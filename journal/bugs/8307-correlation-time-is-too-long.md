@@ -16,7 +16,7 @@ The state keeps the plain estimate, and only the error is widened. The case now 
 
 ## Test
 
-`test_two_errors_cover_the_truth_and_come_only_when_they_can` in `tests/unit/analyses/test_time_statistics.py`. It allowed 20% on the median, and now allows 10% on the mean. Its series are longer, since errors come later, and it allows a coverage of up to 99% in place of 98%, since they are wider.
+`test_two_errors_cover_the_truth_and_come_only_when_they_can` in `tests/unit/analyses/test_time_statistics.py`. It allowed 20% on the median, and now allows 10% on the mean. Its series are longer, since errors come later, and 95% of them must have an error in place of 85%.
 
 ## Cost
 

@@ -58,9 +58,9 @@ def test_two_errors_cover_the_truth_and_come_only_when_they_can():
     found = sim.values(tailrace.time_statistics(sim["x"]))
     error, miss = (np.array([value[name] for value in found]) for name in ("error", "mean"))
     miss = abs(miss - 7)
-    assert np.isnan(error[:60]).all() and np.isfinite(error[-1]).mean() > 0.85
+    assert np.isnan(error[:60]).all() and np.isfinite(error[-1]).mean() > 0.95
     is_known = np.isfinite(error[-1])
-    assert 0.93 < (miss[-1] < 2 * error[-1])[is_known].mean() < 0.99
+    assert 0.93 < (miss[-1] < 2 * error[-1])[is_known].mean() < 0.98
     assert np.nanmean(found[-1]["correlation_time"]) == pytest.approx(3, rel=0.1)
 
 
