@@ -423,5 +423,5 @@ def test_a_raw_file_of_hdf5_must_be_whole(tmp_path):
 @pytest.mark.parametrize("opener", [netCDF4.Dataset, xr.open_dataset])
 def test_a_virtual_dataset_needs_its_sources_whichever_library_opens_it(opener, tmp_path):
     join_virtually(path := tmp_path / "joined.h5", "missing.h5")
-    with opener(path) as file, pytest.raises(ValueError, match="missing.h5"):
+    with opener(path) as file, pytest.raises(ValueError, match="virtual dataset"):
         tailrace.evaluate(lambda arrays: {"mean": arrays["u"].mean(axis=1)}, {"u": file["u"]})
