@@ -43,7 +43,9 @@ def test_a_peek_outlasts_a_cut_between_its_client_and_the_scheduler(cluster, cli
         monkeypatch.undo()
         eventually(lambda: peeks_so_far() == 2 or peek.done())
         assert not peek.done()
+        other = client.submit({"sum": client.array("phi").sum(axis=(1, 2))})  # It outlasts the peek's job.
         eventually(lambda: put(7) and peek.done())  # The first steps may come before the new job starts.
+        other.cancel()
         assert peek.result() == 7
 
 
