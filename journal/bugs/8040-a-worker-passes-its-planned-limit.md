@@ -20,7 +20,9 @@ The test's sampler had a fault of its own. It added each process' part of mapped
 
 A stand-in counts for as long as its process runs.
 
-The limit covers anonymous and shared memory, in the worker, the sampler and the manual. The worker always measured just those. No tolerance was added, and the plan is unchanged.
+The manual now says that the limit covers anonymous and shared memory. The worker always measured just those. No tolerance was added, and the plan is unchanged.
+
+The sampler at first stopped counting file pages too. That made the tests less strict, so their reviewer restored it. With the fix, seed 7 then took 82% of its limit.
 
 ## Test
 

@@ -1,8 +1,5 @@
 """Finds the most memory that any of some workers takes, with all of its processes together.
 
-That is its anonymous and shared memory. The pages of mapped files do not count, as they do not for a cgroup's
-limit: the kernel takes them back when it needs room, and a process' part of them depends on all others.
-
 Adding up proportional set sizes takes tens of milliseconds, in which a value can move from one process to the
 next and be counted twice or not at all. So those sizes only say how much each process shares, which changes
 slowly. A sample reads the kernel's page counters, forwards and then backwards, and counts the lesser of each
@@ -69,13 +66,13 @@ class Worker:
         return self.peak_bytes, max(gaps_s), sum(gaps_s) / max(1.0, self._tried_at - self._began)
 
     def survey(self):
-        """Notes by how much each process' anonymous memory exceeds its part of that."""
+        """Notes by how much each process' anonymous memory exceeds its part of that and of mapped files."""
         pids, shared_bytes = self._pids(), {}
         for pid in pids:
             with suppress(OSError, KeyError):
                 lines = Path(f"/proc/{pid}/smaps_rollup").read_text().splitlines()[1:]
                 sizes = {name: 1024 * int(size_kb) for name, size_kb, _ in map(str.split, lines)}
-                shared_bytes[pid] = sizes["Anonymous:"] - sizes["Pss_Anon:"]
+                shared_bytes[pid] = sizes["Anonymous:"] - sizes["Pss_Anon:"] - sizes["Pss_File:"]
         if pids == self._pids():  # A fork changes every process' part.
             self._shared_bytes = shared_bytes
 

@@ -149,7 +149,7 @@ class Pool(Closable):
                     place = f"number {places.get(key, len(places) + 1)} in the queue"
                     remarks = [place if has_machines else "no machine runs `tailrace pool`"]
             elif seat:
-                state = "finished" if status or report.run else "running"
+                state = "finished" if status or report.cluster == seat.cluster else "running"
                 remarks += [f"it keeps its place for {report.holding}"] * bool(report.holding)
             else:
                 state = "ended"

@@ -71,6 +71,8 @@ class MemberReport(Struct, frozen=True):
     """By job: why that is not served or not recorded."""
     saved: dict[str, str] = {}
     """By the id of a job that is not kept: where the analyst has saved its states."""
+    cluster: str = ""
+    """The one that has served `run`. A member that is launched again gets another."""
     late_jobs: list[str] = []
     """The names of those that came after the end of `run`, and so owe no result for it."""
 

@@ -87,9 +87,10 @@ class Home:
         placement, name = client.directory.placement, self._description.name
         wanted = {job.name: job for job in jobs.values() if not job.is_cancelled and job.is_for(name)}
         active = {listing.name: listing for listing in listings.submitted(placement) if listing.is_active}
+        served = [*self._given.values(), *wanted.values()]  # A cancelled job's results need their name too.
         errors = self._serve_jobs(client, wanted, active)
         if placement.run:
-            errors = self._describe(client, placement.run, wanted) | errors
+            errors = self._describe(client, placement.run, served) | errors
         if not self.is_open and len(placement.members) >= max(1, len(seat.workers)):
             self._open_if_ready(wanted, active, errors)
         is_over = not (overview.open_run or is_requested)
@@ -128,13 +129,13 @@ class Home:
             self._client = Client(self._contact_file, timeout=PATIENCE_S)
         return self._client
 
-    def _describe(self, client: Client, leg: Leg, wanted: Mapping[str, PoolJob]) -> dict[str, str]:
+    def _describe(self, client: Client, leg: Leg, jobs: list[PoolJob]) -> dict[str, str]:
         """A launch's parameters count once it has become a run. Returns the errors by job."""
         if storage.exists(given := self._files.launch(loops.call(client.directory.run(leg)).launch)):
             given.replace(self._pool.description_file(self._files.key))
             self._description = self._pool.description(self._files.key)
         errors = {}
-        for job in wanted.values():
+        for job in jobs:
             if self._description and job.keep and (job.id, leg.whole_run) not in self._described:
                 try:
                     MemberRecordings(job.keep).describe(self._description, leg.whole_run)
@@ -224,7 +225,8 @@ class Home:
         if run := client.status().run:
             jobs = listings.submitted(placement)
             early = {job.name for job in jobs if whole_run(run.id) in job.whole_runs}
-            self._note(replace(self._report, run=run, late_jobs=sorted({job.name for job in jobs} - early)))
+            late = sorted({job.name for job in jobs} - early)
+            self._note(replace(self._report, run=run, cluster=self._cluster.name, late_jobs=late))
         if loops.call(client.directory.stop_cluster(placement.version)):
             self.has_ended = True
             self._files.cluster.unlink(missing_ok=True)

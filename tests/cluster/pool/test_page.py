@@ -6,6 +6,7 @@ import threading
 import urllib.error
 import urllib.request
 from contextlib import contextmanager
+from itertools import count
 from pathlib import Path
 
 import pytest
@@ -108,6 +109,13 @@ def test_a_row_says_what_its_page_says_and_a_silent_cluster_holds_up_no_other(mo
             health = row(page, "hung").locator("td").nth(2)
             expect(health).to_have_text("stalled", timeout=1000 * PATIENCE_S)
             expect(health).to_have_class("bad")
+            steps = count(20)
+
+            def is_healthy_after_a_step():
+                put(hung, [next(steps)])
+                return health.inner_text() == "healthy"
+
+            eventually(is_healthy_after_a_step)
 
             monkeypatch.setattr(tailrace.Pool, "_status", lambda *_: threading.Event().wait())
             with RecordedScan(Path(pool.address)) as scan:

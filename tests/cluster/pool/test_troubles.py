@@ -16,6 +16,7 @@ import tailrace
 from tailrace.net import contact
 from tailrace.pool.folder import PoolFolder
 from tailrace.pool.seating import MemberSeat, SeatingPlan
+from tailrace.recording.members import MemberRecordings
 from tests.cluster.batch_jobs import RECIPE, bridge_at, put
 from tests.cluster.commands import Command, run
 from tests.cluster.pool.test_pool import await_end, latest, simulate, states, sums, totals
@@ -307,3 +308,28 @@ def test_a_seat_that_an_earlier_release_has_left_holds_up_no_member(tmp_path):
         simulate(pool.address, "a", range(3))
         await_end(pool, "a")
     assert recorded(tmp_path / "kept") == sums(3)
+
+
+def test_a_restarted_member_whose_cluster_is_silent_has_not_finished(pool, tmp_path):
+    pool.submit(totals, "flux", keep=tmp_path)
+    simulate(pool.address, "a", range(2))
+    await_end(pool, "a")
+    with bridge_at(pool.address, 2, simulation="a") as bridge:
+        put(bridge, range(2, 4))
+        eventually(lambda: not PoolFolder(pool.address).requests())
+        (member,) = pool.members_by(lambda _: None)
+        assert (member.state, member.remark) == ("running", "its cluster does not answer")
+
+
+def test_a_cancelled_job_gets_the_parameters_that_a_lost_home_had_yet_to_record(tmp_path):
+    with two_machines(tmp_path / "scan") as (pool, m1, m2):
+        pool.submit(totals, "flux", keep=tmp_path / "kept")
+        with bridge_at(pool.address, 0, simulation="a") as bridge:
+            put(bridge, range(2))
+            eventually((description := tmp_path / "kept" / ".members" / "a.json").exists)
+            with paused([m2.process.pid]):
+                m1.__exit__()
+                description.unlink()
+                pool.cancel("flux")
+        await_end(pool, "a")
+    assert "a" in [member.name for member in MemberRecordings(tmp_path / "kept").members()]
