@@ -13,7 +13,7 @@ Any reduction over the blocks was trusted to be the same on any blocks.
 ## Fix
 
 A scan or lag belongs to its blocks if any array behind it has another shape on a single block. On other blocks it starts afresh and says so, unless it has a `version`. The lists of trusted calls are deleted.
-The old state's own finding counts too, since a restart on a single block shows nothing.
+The old state's own finding counts too, since a restart on a single block shows nothing. An earlier release has made none ([9401](9401-old-state-goes-on-on-a-single-block.md)).
 What a function does with the chunks inside one call, such as subtracting each block's mean, or reducing its own values for each block, has no shape that could show it. That is not seen, since Dask's own reductions go through values for each block too.
 
 ## Test

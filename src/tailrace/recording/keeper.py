@@ -601,19 +601,23 @@ class Keeper:
         """A lack of room is final only once further workers have had the command's timeout to join.
 
         In a run that redistributes, no refusal is final before its end, since the next blocks may fit.
+        Nor is a replacement's, while the command's own recipe has yet to be compiled in its place.
         """
-        has_ended = self._progress.has_ended(refused.run)
-        if refused.run.is_later and self._campaign.is_active:
+        campaign, has_ended = self._campaign, self._progress.has_ended(refused.run)
+        falls_back = campaign.id not in self._earlier and refused.run not in campaign.compiled_runs
+        if (refused.run.is_later or falls_back) and campaign.is_active:
             return has_ended
         waited_s = time.monotonic() - self._refused_at.setdefault(refused, time.monotonic())
-        may_change = refused.workers_bytes and self._campaign.is_active and not has_ended
+        may_change = refused.workers_bytes and campaign.is_active and not has_ended
         return not may_change or (not refused.is_retried and waited_s >= self._directory.timeout_s)
 
     def _is_recorded(self, last_run: Leg | None) -> bool:
         """Whether all results and captures are on disk, up to the end of that run."""
-        runs = [run for recipe in self._recipes for run in recipe.compiled_runs]
-        later = set(runs[runs.index(last_run) :]) - {last_run} if last_run and last_run in runs else set()
-        own = [follower for follower in self._followers if follower.leg_of_job not in later]
+        # A replacement that was refused lists one of the runs again, and its recipe comes last.
+        runs = [*{run.whole_run: None for recipe in self._recipes for run in recipe.compiled_runs}]
+        last = last_run.whole_run if last_run else None
+        later = runs[runs.index(last) + 1 :] if last in runs else []
+        own = [follower for follower in self._followers if follower.leg_of_job.whole_run not in later]
         for run in {follower.leg_of_job for follower in own if follower.is_stalled}:
             self._name_stalled(run)
         has_open_gap = any(
