@@ -87,8 +87,13 @@ def test_a_recorder_that_is_told_first_saves_every_step_until_no_more_can_come(
             eventually(lambda: len(tailrace.open_results(tmp_path / "kept")["sum"].step) == 5)
             eventually(lambda: list(tmp_path.glob("kept/captures/event/*.zarr")))
             recorder.process.send_signal(signal.SIGINT)
-        assert recorder.wait() in (0, 128 + signal.SIGINT)
+        assert recorder.wait() in (128 + signal.SIGINT, *([0] if ending == "the run is closed" else []))
         assert_kept(tmp_path / "kept", accepted)
+        if ending == "Ctrl-C":
+            assert bridge.wait_for_analysis(PATIENCE_S)
+            put(bridge, 5)
+            with tailrace.Client(cluster.address) as client:
+                assert next(client.job("edge").results("sum", start=5, timeout=PATIENCE_S)).value == 15
 
 
 def saved_steps(folder):
@@ -155,7 +160,7 @@ def test_a_recorder_ends_although_checkpoints_come_faster_than_it_saves_them(clu
         deadline, steps = time.monotonic() + PATIENCE_S, 0
         while recorder.process.poll() is None:
             assert time.monotonic() < deadline
-            bridge.wait_for_analysis(PATIENCE_S if steps < 5 else 0.01)
+            assert bridge.wait_for_analysis(PATIENCE_S if steps < 5 else 0.01) or steps >= 5
             bridge.put({"u": np.full(2, float(steps))}, checkpoint=True).wait(PATIENCE_S)
             if (steps := steps + 1) == 5:
                 recorder.process.terminate()

@@ -547,6 +547,16 @@ def test_nor_does_a_state_go_on_whose_values_for_each_block_stay_inside_one_func
     assert restart(old, compiled_on([2, 4, 6], analysis, old)).origin is None
 
 
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="bug 9401")
+def test_nor_does_one_that_an_earlier_release_has_not_judged_go_on_on_a_single_block():
+    def analysis(x):
+        return tailrace.time_average(peaks_of_blocks(x).sum(axis=1))
+
+    old = compiled_on([4], analysis)
+    old = replace(old, states=replace(old.states, signature=replace(old.states.signature, is_by_block=False)))
+    assert restart(old, compiled_on([], analysis, old)).origin is None
+
+
 def test_a_state_of_particles_serves_any_number_of_ranks():
     recipe = recipes.pack(lambda arrays: {"x": tailrace.time_average(arrays["e"]["w"].sum())})
 
