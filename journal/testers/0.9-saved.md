@@ -4,7 +4,7 @@ The tester was a model that had not written the fixes of 7540, 8001, 8046, 8103,
 
 ## What was tried
 
-Three ranks put steps all the time, while allocations ended under them: 36 ends in five chains, on real processes in network namespaces. The ends were SIGTERM in random orders, kills, pauses of over 22 s, and losses of power with `give-up`.
+Three ranks put steps all the time, while allocations ended under them: 35 ends in five chains, on real processes in network namespaces. The ends were SIGTERM in random orders, kills, pauses of over 22 s, and losses of power with `give-up`.
 The scheduler and the recorder were inside or outside the allocation, in all four ways, and the ranks often redistributed just before or after an end.
 The state counted each step by its number. A checker compared the ranks' receipts, three readers and the recording.
 
