@@ -170,7 +170,7 @@ class StarvationDetector:
         A short step counts only if it has sums, since the native thread sends all others meanwhile.
         """
         began = self._last_put_at
-        has_sums = began == self._left_sums_at and now - began > sys.getswitchinterval()
+        has_sums = began == self._left_sums_at
         if now - due > (0 if has_sums else LEAST_GIL_WAIT_S):
             self.woke(now, due)
         was_starved = began == -inf or (self.has_lacked_gil and 2 * self._late_s > now - began)

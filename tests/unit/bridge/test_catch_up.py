@@ -91,7 +91,7 @@ def test_a_thread_that_is_a_second_late_is_waited_for_only_if_it_lacked_the_gil(
         pytest.param(True, 0.015, 0.0, True, id="its sums wait for the GIL"),
         pytest.param(False, 0.015, 0.0, False, id="the native thread sends its elements"),
         pytest.param(True, 0.015, 0.014, False, id="the thread is busy summing"),
-        pytest.param(True, 0.001, 0.0, False, id="the puts come in a burst"),
+        pytest.param(True, 0.004, 0.0, True, id="the step is shorter than the switch interval"),
     ],
 )
 def test_a_short_step_is_waited_for_only_if_its_sums_lack_the_gil(has_sums, step_s, awake_s, is_starved):
