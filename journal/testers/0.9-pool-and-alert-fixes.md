@@ -44,4 +44,4 @@ Each of these ran once.
 - The sampler can add file pages that are 0.3 s old to a later peak. An environment that no other process maps adds up to 37 MB, so look at those first if a test of memory fails.
 - A firing that lasts through a restart is told again if the restart leaves out a step, or if the analysis' stride changes. That is from reading.
 - Where machines mount a pool's folder under different paths, an empty directory at the other path makes the folder pass for a copy. That is from reading.
-- Not tried: a full disk, a second user, another locale, conda's Python, a real cgroup, and any Slurm but 22.05. The cases of the bugs under test were not run again.
+- Not tried: a full disk, a second user, another locale, conda's Python, a real cgroup, and any Slurm but 22.05. Of the bugs' own cases, only 8501, 8503, 8510, 8515, 8516 and 8602 were run again. All passed.
