@@ -10,6 +10,8 @@ class Shortcut:
     began_at: float
     """When the latest put that took the shortcut began, by `perf_counter`."""
     worst_stall_s: float
+    latest_time: float
+    """On the first rank: the last finite time that a put was given. A time behind it is left to Python."""
 
     def __new__(cls, handoff: object, postponed: Sized, /) -> Shortcut: ...
     def put(self, arrays: object, time: object, wait: object, step: object, /) -> Receipt | None:

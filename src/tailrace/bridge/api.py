@@ -309,6 +309,11 @@ class Bridge:
             interrupted, self._shortcut.is_open = self._copying, False
             self._copying = step = machine.handoff.position
             try:
+                goes_back = False
+                if self.rank == 0 and time is not None and isfinite(timestamp):
+                    if goes_back := timestamp < self._shortcut.latest_time:
+                        machine.reversals.add(step)
+                    self._shortcut.latest_time = timestamp
                 receipt, reservation = machine.begin(checkpoint)
                 given = checked
                 checked, lent = self._arguments.take_back(given, reservation)
@@ -336,7 +341,7 @@ class Bridge:
                         forms = forms_of(self._arguments, arrays) if is_repeatable else None
                         copy = reservation, orders, lent, forms, began, perf_counter()
                         shell.postponed.append((receipt.step, timestamp, shift, *copy))
-                        self._shortcut.is_open = not (checkpoint or machine.closing)
+                        self._shortcut.is_open = not (checkpoint or goes_back or machine.closing)
                         del copy
                     else:  # With nothing to send, the step may be accepted at once.
                         shell.call_with_lock(partial(machine.finish, receipt.step, timestamp, [], shift))

@@ -65,6 +65,7 @@ class Rest:
         self._bulk = [self._channels[link] for link in self._links.open_bulk_links]
         self._queues = tuple(channel.queue for channel in (self._primary, *self._bulk))
         self.checkpoints, self._count = machine.checkpoints, machine.ticks // TIMEOUTS.beat
+        self._went_back = machine.reversals.up_to(machine.position)
         self._prepared: dict[int, Prepared] = {}
 
     @property
@@ -123,6 +124,8 @@ class Rest:
         if prepared.time is not None:
             machine = self._machine
             if shift or machine.checkpoints is not self.checkpoints or machine.irregular_step == step:
+                return False
+            if machine.reversals.up_to(step) != self._went_back:
                 return False
             TIME.pack_into(prepared.time, 0, time)
         return _sender.launch(prepared.frames)

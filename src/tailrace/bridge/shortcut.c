@@ -28,7 +28,7 @@ typedef struct {
     PyObject_HEAD
     PyObject *handoff, *postponed, *steps; /* _shortcut.pyi describes the members. */
     char is_open;
-    double began_at, worst_stall_s;
+    double began_at, worst_stall_s, latest_time;
     pid_t pid;
 } Shortcut;
 
@@ -118,15 +118,20 @@ static bool copy_and_launch(Shortcut *self, PyObject *ready, PyObject *shifts, d
     return launched;
 }
 
-/* Returns the borrowed receipt, or NULL. A host in C gives `moved`: how far each block lies from its view. */
-static PyObject *take(Shortcut *self, PyObject *ready, PyObject *arrays, const int64_t *moved, double time, double began) {
+/* Returns the borrowed receipt, or NULL. A host in C gives `moved`: how far each block lies from its view.
+ * `time` is NULL if the put has none. */
+static PyObject *take(Shortcut *self, PyObject *ready, PyObject *arrays, const int64_t *moved, const double *time,
+                      double began) {
+    bool is_on_clock = time && isfinite(*time) && OF(TIME) != Py_None;
+    if (is_on_clock && *time < self->latest_time) return NULL;
     int was_collecting = PyGC_Disable();
     Py_ssize_t count = PyLong_AsSsize_t(OF(BLOCKS));
     PyObject *shifts = PyBytes_FromStringAndSize(NULL, count * sizeof(int64_t));
     int64_t *shift = shifts ? (int64_t *)PyBytes_AsString(shifts) : NULL;
     bool is_put = shift && all_fit(arrays, OF(OUTLINES), shift);
     for (Py_ssize_t i = 0; is_put && moved && i < count; i++) shift[i] += moved[i];
-    is_put = is_put && copy_and_launch(self, ready, shifts, time, began);
+    is_put = is_put && copy_and_launch(self, ready, shifts, time ? *time : PyLong_AsDouble(OF(STEP)), began);
+    if (is_put && is_on_clock) self->latest_time = *time;
     Py_XDECREF(shifts);
     if (was_collecting) PyGC_Enable();
     return is_put ? OF(RECEIPT) : NULL;
@@ -140,8 +145,9 @@ static PyObject *put(PyObject *self, PyObject *const *arguments, Py_ssize_t coun
     PyObject *ready = next_ready((Shortcut *)self, waits, began);
     if (ready && (time == Py_None || PyFloat_Check(time) || PyLong_CheckExact(time)) &&
         (step == Py_None || (PyLong_CheckExact(step) && PyObject_RichCompareBool(step, OF(STEP), Py_EQ) == 1))) {
-        double moment = PyFloat_AsDouble(time == Py_None ? OF(STEP) : time);
-        if (!PyErr_Occurred()) receipt = take((Shortcut *)self, ready, arguments[0], NULL, moment, began);
+        double moment = time == Py_None ? 0 : PyFloat_AsDouble(time);
+        if (!PyErr_Occurred())
+            receipt = take((Shortcut *)self, ready, arguments[0], NULL, time == Py_None ? NULL : &moment, began);
     }
     return PyErr_Occurred() ? NULL : Py_NewRef(receipt ? receipt : Py_None);
 }
@@ -178,7 +184,7 @@ static bool repeat_for_host(PyObject *latest, double time, const tailrace_array 
         void *before = PyLong_AsVoidPtr(PyTuple_GetItem(PyList_GetItem(given, source), 2));
         moved[i] = (uintptr_t)arrays[source].data - (uintptr_t)before;
     }
-    PyObject *receipt = moved ? take(self, ready, PyTuple_GetItem(latest, VIEWS), moved, time, began) : NULL;
+    PyObject *receipt = moved ? take(self, ready, PyTuple_GetItem(latest, VIEWS), moved, &time, began) : NULL;
     PyMem_Free(moved);
     if (!receipt) return false;
     PyObject *nbytes = PyObject_GetAttr(receipt, nbytes_name);
@@ -210,7 +216,7 @@ static PyObject *create(PyTypeObject *type, PyObject *arguments, PyObject *Py_UN
     Shortcut *self = PyArg_ParseTuple(arguments, "OO", &handoff, &postponed) ? (Shortcut *)PyType_GenericAlloc(type, 0) : NULL;
     if (!self) return NULL;
     self->handoff = Py_NewRef(handoff), self->postponed = Py_NewRef(postponed), self->steps = Py_NewRef(nothing);
-    self->pid = getpid(), self->began_at = -INFINITY;
+    self->pid = getpid(), self->began_at = self->latest_time = -INFINITY;
     return (PyObject *)self;
 }
 
@@ -237,6 +243,7 @@ static PyMemberDef members[] = {
     {"is_open", T_BOOL, offsetof(Shortcut, is_open), 0, NULL},
     {"began_at", T_DOUBLE, offsetof(Shortcut, began_at), READONLY, NULL},
     {"worst_stall_s", T_DOUBLE, offsetof(Shortcut, worst_stall_s), 0, NULL},
+    {"latest_time", T_DOUBLE, offsetof(Shortcut, latest_time), 0, NULL},
     {NULL},
 };
 static PyMethodDef type_methods[] = {{"put", (PyCFunction)(void (*)(void))put, METH_FASTCALL, NULL}, {NULL}};

@@ -17,6 +17,7 @@ from tailrace.bridge.arrays.statics import Statics
 from tailrace.bridge.handoff import Handoff
 from tailrace.bridge.outbox import Outbox
 from tailrace.bridge.receipt import Receipt
+from tailrace.bridge.reversals import Reversals
 from tailrace.bridge.run.links import Links
 from tailrace.bridge.run.run_lookup import RunLookup
 from tailrace.bridge.run.run_session import RunSession, SolverState
@@ -64,6 +65,7 @@ class Rank(Machine):
         """The last two steps that were put as checkpoints."""
         self.irregular_step: int | None = None
         """As in `Clock`."""
+        self.reversals = Reversals()
         self.promise = Promise(join.first_step)
         self.outbox = Outbox(self._ship)
         self.statics = Statics(blocks)
@@ -263,6 +265,7 @@ class Rank(Machine):
         handoff, outbox = self.handoff, self.outbox
         if handoff.collected == handoff.position:
             return
+        self.reversals.keep_for(min(self._unfinished, default=handoff.collected))
         while (step := handoff.collected) < handoff.position:
             reservation, session, promise = handoff.taken(step), self._session_of(step), Promise(step + 1)
             if handoff.collected > step:  # A signal handler has noted it meanwhile.
@@ -296,10 +299,10 @@ class Rank(Machine):
         sent_with: tuple[int, ...] | None = None,
     ) -> None:
         """If the shell has sent the `copies` of one of the `routine_steps`, it gives their checkpoints."""
-        marked = self._marked.pop(step, sent_with or ())
+        # The copies come first, since the step's reversal may be forgotten once its put has ended.
+        tiles = self.copies(step, time, tiles, self._marked.pop(step, sent_with or ()), shift)
         if not self._end_put(step):
             return
-        tiles = self.copies(step, time, tiles, marked, shift)
         self.outbox.fill(step, tiles or [(m.ItemCopy(m.Key(m.Kind.EMPTY, step, self.join.rank)), b"")])
         if sent_with is not None:
             self.outbox.note_sent(step)
@@ -319,7 +322,8 @@ class Rank(Machine):
         if self.join.rank:
             return tiles
         key, is_irregular = m.Key(m.Kind.TIMESTAMP, step, 0), step == self.irregular_step
-        return [(m.TimestampCopy(key, time, checkpoints, shift, is_irregular), b""), *tiles]
+        timestamp = m.TimestampCopy(key, time, checkpoints, shift, is_irregular, self.reversals.up_to(step))
+        return [(timestamp, b""), *tiles]
 
     def prepare_for_pause(self) -> None:
         """Does now what would else wait for a tick or a verdict, as the thread may not run for a step."""

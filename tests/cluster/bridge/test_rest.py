@@ -90,6 +90,21 @@ def put_and_see_whether_in_c(bridge, *arguments, **options):
     return bridge._shortcut.began_at > before
 
 
+def test_puts_in_c_keep_track_of_where_the_time_went_back(bridges, client):
+    """The average is given every third step. Step 7 goes back, but stays ahead of all puts in Python."""
+    x = client.array("x", timeout=PATIENCE_S)
+    job = client.submit({"all": x + 0, "mean": tailrace.time_average(x[::3]).max(axis=(1, 2, 3))})
+    times, in_c = [0, 1, 2, 3, 4, 5, 8, 7, 9, 10, 11, 12, 13], []
+    for step, time in enumerate(times):
+        for bridge in bridges:
+            assert bridge.wait_for_analysis(PATIENCE_S)
+            eventually(lambda bridge=bridge, step=step: step < 5 or is_ready(bridge, step))
+            in_c.append(put_and_see_whether_in_c(bridge, {"x": np.ones(SHAPE)}, time, wait=False))
+    results = islice(job.results("mean", start=0, timeout=PATIENCE_S), 5)
+    assert [result.since for result in results] == [0, 0, 0, 9, 9]
+    assert any(in_c[::2]) and not in_c[2 * 7]
+
+
 def test_a_put_that_repeats_the_last_runs_in_c_wherever_its_arrays_lie(cluster, client):
     """Elements and a summary, of sections that run backwards, and of a list of blocks."""
     halves = [tailrace.Block((8, 6), (4 * half, 0), (4, 6), "complex64") for half in range(2)]

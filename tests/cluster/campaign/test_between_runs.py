@@ -2,6 +2,7 @@
 
 import time
 from concurrent.futures import ThreadPoolExecutor
+from itertools import islice
 
 import numpy as np
 import pytest
@@ -59,11 +60,34 @@ def test_a_restart_does_not_take_the_state_of_a_checkpoint_that_only_looks_like_
     assert (result.value, result.since) == (102, 2)
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="bug 8013")
 def test_an_average_sees_a_clock_that_goes_back_in_a_step_that_it_is_not_given(cluster, client):
     job = submit(client, lambda u: tailrace.time_average(u[::2]))
     times = [3.0, 4.0, 5.0, 0.0, 10.0]
     assert results_of(cluster, job, range(5), time=times.__getitem__)[-1].since == 4
+
+
+@pytest.mark.parametrize(("unused_time", "since"), [(0.0, 4), (None, 0), (np.nan, 0), (-np.inf, 0)])
+def test_only_a_finite_time_of_an_unused_step_ends_an_average_across_legs(
+    cluster, client, unused_time, since
+):
+    job = submit(client, lambda u: tailrace.time_average(u[::2]))
+    with bridge_at(cluster.address, 0) as bridge:
+        for step, now in enumerate([13.0, 14.0, 15.0, unused_time, 20.0, 21.0, 22.0]):
+            if step == 4:
+                bridge.redistribute({"u": tailrace.Block((2,), (0,), (2,), "float64")})
+            assert step % 2 or bridge.wait_for_analysis(60)
+            bridge.put({"u": np.zeros(2)}, now).wait(60)
+    results = list(islice(job.results("x", start=4, timeout=30), 2))
+    assert [(result.step, result.since) for result in results] == [(4, since), (6, since)]
+    assert ["went back at step 3" in result.reason for result in results] == [since == 4, False]
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="bug 8013")
+def test_an_average_sees_a_clock_that_goes_back_in_a_step_that_it_is_not_given_at_a_restart(cluster, client):
+    job = submit(client, lambda u: tailrace.time_average(u[::2]))
+    times = [3.0, 4.0, 5.0, 0.0, 7.0]
+    results_of(cluster, job, range(4), time=times.__getitem__)
+    assert results_of(cluster, job, [4], time=times.__getitem__)[-1].since == 4
 
 
 @pytest.mark.xfail(strict=True, raises=AssertionError, reason="bug 8023")

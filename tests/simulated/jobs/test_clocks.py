@@ -78,7 +78,24 @@ def test_so_does_one_that_keeps_a_log_of_its_steps_as_blobs(monkeypatch):
     assert rebuild.called
 
 
-def check_averages(seed):
+@pytest.mark.parametrize("seed", range(4))
+def test_an_average_of_every_second_step_begins_anew_wherever_the_time_went_back(seed, monkeypatch):
+    reversals, times, put = set(), {}, Run.put
+
+    def put_as_a_bridge_does(run):
+        step = run.position
+        times[run, step] = run.clock + step
+        if step != run.stop and times[run, step] < times.get((run, step - 1), -np.inf):
+            run.nodes[0].machine.reversals.add(step)
+            reversals.add(step)
+        put(run)
+
+    monkeypatch.setattr(Run, "put", put_as_a_bridge_does)
+    monkeypatch.setattr(campaign, "recipe", lambda edition, arrays: recipe(edition, {"x": arrays["x"][::2]}))
+    check_averages(seed, reversals)
+
+
+def check_averages(seed, reversals=frozenset()):
     covered, restarts = [], 0
     for results in results_of(Campaign(seed), seed):
         for got, weight, since in results:
@@ -86,7 +103,9 @@ def check_averages(seed):
             if "time does not go on" in got.reason:  # The restart is taken for another simulation.
                 assert got is results[0][0] and got.time < covered[-1][1]
                 covered = []
-            is_afresh = bool(covered) and got.time < covered[-1][1]
+            is_afresh = bool(covered) and (
+                got.time < covered[-1][1] or any(covered[-1][0] < step <= got.step for step in reversals)
+            )
             covered = [now] if is_afresh else [*covered, now]
             steps, times, weights = np.array(covered, float).T
             span = times[-1] - times[0]

@@ -240,6 +240,15 @@ def test_a_time_that_goes_back_begins_a_new_average_and_one_that_stands_still_do
     }
 
 
+def test_a_time_that_goes_back_in_a_step_that_is_left_out_begins_one_new_average():
+    times = [3, 4, 5, 0, 10, np.nan, 12, -np.inf, 14]
+    results = evaluate(lambda arrays: {"x": time_average(arrays["x"][::2])}, {"x": np.arange(9.0)}, times)[
+        "x"
+    ]
+    assert [(result.value, result.since) for result in results] == [(0, 0), (1, 0), (4, 4), (5, 4), (6, 4)]
+    assert [result.step for result in results if "went back at step 3" in result.reason] == [4]
+
+
 def test_a_new_clock_leaves_the_other_scans_their_steps():
     def recipe(arrays):
         mean = time_average(arrays["x"])

@@ -2,7 +2,8 @@
 
 A time that goes back begins a new average. That step starts from the analysis' state less the slots that
 follow the clock, so lags, windows and other scans go on. If the step fails or is lost, the state's coverage
-notes it, and the new average begins with the next step that makes a state.
+notes it, and the new average begins with the next step that makes a state. Each timestamp says where the
+time last went back, so a step that the analysis is not given counts too.
 
 The task drivers and the coordinator all ask these functions, so they agree on a step's starting state.
 """
@@ -13,7 +14,7 @@ from typing import Any, TypeVar
 
 from msgspec.structs import replace
 
-from tailrace.protocol.control.jobs import StateMap
+from tailrace.protocol.control.jobs import StateMap, Timestamp
 from tailrace.protocol.control.placement import RESUMED, Watermark
 from tailrace.protocol.state.coverage import Coverage
 from tailrace.protocol.state.snapshots import RestoreSource, Times, joined_remarks
@@ -31,35 +32,38 @@ def is_following(f: object) -> bool:
     return getattr(f, "follows_clock", False) is True
 
 
-def has_gone_back(watermark: Watermark, past: RestoreSource | None, time: float | None) -> bool:
-    """Whether the time has gone back since the state's last step, at a step with this time or before it.
+def reversal(watermark: Watermark, past: RestoreSource | None, now: Timestamp | None) -> int | None:
+    """A step after the state's last, and up to this timestamp's, at which the time has gone back.
 
     That is not known until the pipeline's origin is settled.
     """
     if past and past.awaits:
-        return False
-    latest, coverage = watermark.times.last, watermark.coverage
-    if watermark.state_version == RESUMED and past and past.origin:
-        latest, coverage = past.origin.times.last, past.covering(coverage)
-    is_behind = time is not None and latest is not None and isfinite(time) and time < latest
-    return is_behind or coverage.went_back is not None
+        return None
+    last_step, latest, coverage = watermark.state_version, watermark.times.last, watermark.coverage
+    if last_step == RESUMED and past and (origin := past.origin):
+        last_step, latest, coverage = origin.state_version, origin.times.last, past.covering(coverage)
+    if coverage.went_back is not None or now is None:
+        return coverage.went_back
+    if last_step is not None and now.went_back is not None and 0 <= last_step < now.went_back:
+        return now.went_back
+    # The first rank knows nothing of the times of an earlier run.
+    return now.step if latest is not None and isfinite(now.time) and now.time < latest else None
 
 
 def starting_state(
-    watermark: Watermark, past: RestoreSource | None, states: StateMap, time: float | None
+    watermark: Watermark, past: RestoreSource | None, states: StateMap, now: Timestamp | None
 ) -> tuple[int | None, list[int]]:
-    """The state that a step at this time starts from: its version, and the slots to leave out of it.
+    """The state that the timestamp's step starts from: its version, and the slots to leave out of it.
 
     The version of the initial state is None.
     """
-    if not (states.follows_clock and has_gone_back(watermark, past, time)):
+    if not states.follows_clock or reversal(watermark, past, now) is None:
         return watermark.state_version, []
     return (watermark.state_version, states.clock_slots) if states.clock_slots else (None, [])
 
 
-def after_first_step(watermark: Watermark, states: StateMap, step: int, time: float) -> Watermark:
-    """The watermark once this step has begun a new average."""
-    turn = step if watermark.coverage.went_back is None else watermark.coverage.went_back
+def after_first_step(watermark: Watermark, states: StateMap, step: int, time: float, turn: int) -> Watermark:
+    """The watermark once this step has begun a new average, because of the `reversal` at `turn`."""
     cause = f"since the simulation's time went back at step {turn}"
     if states.has_other_scans:
         remark = f"starts its time averages afresh, {cause}. Its other scans go on"
@@ -70,8 +74,8 @@ def after_first_step(watermark: Watermark, states: StateMap, step: int, time: fl
     return replace(watermark, state_version=step, since=step, times=times, remark=remark, coverage=coverage)
 
 
-def after_failure(watermark: Watermark, step: int) -> Watermark:
-    """The watermark once a step has made no state, although the time has gone back."""
+def after_failure(watermark: Watermark, turn: int) -> Watermark:
+    """The watermark once a step has made no state, although the time has gone back at the step `turn`."""
     if watermark.coverage.went_back is not None:
         return watermark
-    return replace(watermark, coverage=watermark.coverage._replace(went_back=step))
+    return replace(watermark, coverage=watermark.coverage._replace(went_back=turn))

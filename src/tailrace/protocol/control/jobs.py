@@ -69,7 +69,8 @@ class Timestamp(Message):
     checkpoints: tuple[int, ...] = ()
     shift: Shift = ()
     is_irregular: bool = False
-    """These three are as in `TimestampCopy`."""
+    went_back: int | None = None
+    """These four are as in `TimestampCopy`."""
 
 
 class Read(Struct, frozen=True, array_like=True, gc=False, omit_defaults=True):

@@ -499,8 +499,7 @@ class TaskDriver:
     def _starting_state(self, step: int) -> tuple[int | None, list[int]]:
         timestamp = self._timestamps.get(step)
         past = self._view.pipelines.get(self.state_pipeline, self._pipeline).past
-        time = timestamp.time if timestamp else None
-        return clocks.starting_state(self._starts_from, past, self.analysis.spec.states, time)
+        return clocks.starting_state(self._starts_from, past, self.analysis.spec.states, timestamp)
 
     def _states(self, step: int) -> list[m.Key]:
         state_version, _ = self._starting_state(step)

@@ -12,7 +12,9 @@ from tailrace.protocol.wire.messages import TimestampCopy
 
 
 def timestamp_of(copy: TimestampCopy) -> Timestamp:
-    return Timestamp(copy.key.step, copy.time, copy.checkpoints, copy.shift, copy.is_irregular)
+    return Timestamp(
+        copy.key.step, copy.time, copy.checkpoints, copy.shift, copy.is_irregular, copy.went_back
+    )
 
 
 class Timestamps:

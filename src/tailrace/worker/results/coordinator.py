@@ -260,13 +260,13 @@ class Coordinator:
             watermark = self._with_past(watermark)
             if ended.status == "warmup" and self._states.lags_feed_scans:
                 watermark = self._noting_warm_up(watermark, ended)
-        has_gone_back = self._follows_clock and clocks.has_gone_back(self._written, self._past, time)
-        if has_gone_back and state_version == step:
+        turn = clocks.reversal(self._written, self._past, timestamp) if self._follows_clock else None
+        if turn is not None and state_version == step:
             assert time is not None
-            watermark = clocks.after_first_step(watermark, self._states, step, time)
+            watermark = clocks.after_first_step(watermark, self._states, step, time, turn)
         else:
-            if self._follows_clock and (has_gone_back or ended.is_behind):
-                watermark = clocks.after_failure(watermark, step)
+            if self._follows_clock and (turn is not None or ended.is_behind):
+                watermark = clocks.after_failure(watermark, step if turn is None else turn)
             watermark = self._with_state_version(watermark, state_version, time)
         if state_version == step and self._written.since is None and self._must_tell_of_no_place():
             watermark = replace(watermark, remark=joined_remarks(watermark.remark, side_states.NO_PLACE))

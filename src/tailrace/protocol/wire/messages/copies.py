@@ -103,6 +103,8 @@ class TimestampCopy(ItemCopy):
     shift: Shift = ()
     is_irregular: bool = False
     """Whether the step is the one of `Clock.irregular_step`."""
+    went_back: int | None = None
+    """The last step up to this one whose time was behind the time before it. Skipped steps count too."""
 
 
 class EndMarkerCopy(ItemCopy):
