@@ -24,9 +24,7 @@ def test_the_first_step_of_the_next_workers_goes_into_the_saved_state(tmp_path, 
     story.check(8 + unsaved, lacking=range(8, 8 + unsaved))
 
 
-@pytest.mark.parametrize("unsaved", [0, 3])
-@pytest.mark.parametrize("loss", ["killed", "given up"])
-def test_the_steps_that_only_the_ranks_held_are_analysed(tmp_path, loss, unsaved):
+def after_a_loss_with_held_steps(tmp_path, loss, unsaved):
     story = Kept(tmp_path)
     story.put_until(8 + unsaved)
     for node in story.old:
@@ -39,9 +37,21 @@ def test_the_steps_that_only_the_ranks_held_are_analysed(tmp_path, loss, unsaved
     assert story.world.run(LONG_S, story.cluster.is_repaired)
     story.world.run(5)
     story.put_until(20)
+    return story
+
+
+@pytest.mark.parametrize("unsaved", [0, 3])
+@pytest.mark.parametrize("loss", ["killed", "given up"])
+def test_the_steps_that_only_the_ranks_held_are_analysed(tmp_path, loss, unsaved):
+    story = after_a_loss_with_held_steps(tmp_path, loss, unsaved)
     # The ranks sent step 11 before their links closed, and every step if those only fell silent.
     maybe_published = range(11, 14 if loss == "given up" else 12)
     story.check(8 + unsaved, lacking=range(8, 8 + unsaved), missed=maybe_published if unsaved else ())
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="bug 8954")
+def test_the_held_steps_have_results_too_after_silent_workers_are_given_up(tmp_path):
+    after_a_loss_with_held_steps(tmp_path, "given up", 3).check(11, lacking=range(8, 11), missed=())
 
 
 @pytest.mark.parametrize("unsaved", [0, 3])
