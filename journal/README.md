@@ -16,6 +16,7 @@ Each bug has [an entry of its own](bugs/INDEX.md), and designs that lost lie bes
 
 | Entry | Question |
 |---|---|
+| [sums-after-put.md](sums-after-put.md) | Why does a rank sum after `put`, and with an interpreter? |
 | [stall.md](stall.md) | What does `put` cost beyond its copy? |
 | [rank-costs.md](rank-costs.md) | What does a rank pay, once `put` no longer waits? |
 | [quiet-rank.md](quiet-rank.md) | How does a rank get through a step with one waking of Python? |
@@ -44,6 +45,7 @@ Each bug has [an entry of its own](bugs/INDEX.md), and designs that lost lie bes
 
 | Entry | Question |
 |---|---|
+| [shared-openssl.md](shared-openssl.md) | Which OpenSSL makes the tags? |
 | [transport.md](transport.md) | How do 48 MB get from a rank to a worker? |
 | [links.md](links.md) | How do pieces go out while the solver holds the GIL, and what does a link's end prove? |
 | [pump.md](pump.md) | Who reads a store's links, and what is left of its Python? |
@@ -96,6 +98,7 @@ Each bug has [an entry of its own](bugs/INDEX.md), and designs that lost lie bes
 
 | Entry | Question |
 |---|---|
+| [rooms-for-particles.md](rooms-for-particles.md) | How do the priorities share a worker's room for particles? |
 | [admission.md](admission.md) | How do ranks agree on a skip without waiting for each other? |
 | [offers.md](offers.md) | Offers that never change, one for each priority |
 | [verdicts.md](verdicts.md) | Who gets a step, and what is its rank told? |
@@ -117,6 +120,7 @@ Each bug has [an entry of its own](bugs/INDEX.md), and designs that lost lie bes
 
 | Entry | Question |
 |---|---|
+| [giving-up.md](giving-up.md) | Why does only evidence or consent give a worker up? |
 | [accepted.md](accepted.md) | How can an accepted step outlive its rank, if each byte travels once? |
 | [second-copy.md](second-copy.md) | Where is a piece's second copy? |
 | [state-copies.md](state-copies.md) | How often is carried state copied? |
@@ -195,6 +199,7 @@ Each bug has [an entry of its own](bugs/INDEX.md), and designs that lost lie bes
 
 | Entry | Question |
 |---|---|
+| [restored-recipes.md](restored-recipes.md) | What may a recipe from the cluster before do? |
 | [campaigns.md](campaigns.md) | How do analyses outlive a run, and know their own state again? |
 | [state-identity.md](state-identity.md) | When is a saved state the same analysis' state? |
 | [details-of-values.md](details-of-values.md) | Units, decorators and other details count for a state |
@@ -212,6 +217,7 @@ Each bug has [an entry of its own](bugs/INDEX.md), and designs that lost lie bes
 
 | Entry | Question |
 |---|---|
+| [engine-files.md](engine-files.md) | Which files make one run? |
 | [embedding.md](embedding.md) | How do C and Fortran reach the Python bridge? |
 | [fortran-arrays.md](fortran-arrays.md) | How do Fortran's axes appear to the analyst? |
 | [bundle.md](bundle.md) | A bundle for the start of C and Fortran ranks |
@@ -232,6 +238,7 @@ Each bug has [an entry of its own](bugs/INDEX.md), and designs that lost lie bes
 
 | Entry | Question |
 |---|---|
+| [cost-of-fixes-0.9.md](cost-of-fixes-0.9.md) | What do the fixes after 0.8.0 cost the main job? |
 | [figures-of-0.8.md](figures-of-0.8.md) | The figures of 0.8.0: beside SST, at full width, and under faults |
 | [figures-of-the-engine.md](figures-of-the-engine.md) | What did the engine, the pump and the sums gain on a quiet host, step by step? |
 | [figures-of-0.7.md](figures-of-0.7.md) | The figures of 0.7.0 |
