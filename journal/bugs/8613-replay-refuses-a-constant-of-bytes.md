@@ -1,6 +1,6 @@
 # 8613: One constant record of `int8` makes `replay` refuse a whole series
 
-State: fixed. Harm: stops. Found by the tester of clients and connectors, a model.
+State: partly fixed. Harm: stops. Found by the tester of clients and connectors, a model.
 
 ## How it showed
 
@@ -20,4 +20,4 @@ The constant is read through `load_chunk`, as its cells are.
 
 ## Cost
 
-None that was measured. Every type of number is read now. A record that openPMD itself cannot load, such as a constant that was edited into text, still makes `replay` refuse the whole series.
+None that was measured. Every type of number is read now. A record that openPMD itself cannot load, such as a constant that was edited into text, still makes `replay` refuse the whole series. That part has no test.

@@ -1,7 +1,7 @@
 # Bugs
 
 One file for each bug, named `NUMBER-name.md`. Numbers below 800 were known in 0.5.0, and later finds count from 801.
-[The index](INDEX.md) lists them all, and `python journal/bugs/index.py` writes it. The open ones are also in the [known issues](../../docs/known-issues.md). Every tester is a model, and is named after the part that it tested.
+[The index](INDEX.md) lists them all, and `python journal/bugs/index.py` writes it. The open ones are also in the [known issues](../../README.md#known-issues). Every tester is a model, and is named after the part that it tested.
 
 | Numbers | Kind |
 |---|---|
