@@ -58,7 +58,7 @@ def test_a_state_outlasts_workers_that_all_retire_before_the_next_starts(cluster
 
 @pytest.mark.slow
 def test_a_finished_jobs_results_outlast_their_holders_though_no_scheduler_leads_for_long(cluster, tmp_path):
-    def stand_ins():
+    def stand_ins(workers):
         family = (process for worker in workers for process in worker.family())
         return [process.pid for process in family if "tailrace.scheduler" in process.info["cmdline"]]
 
@@ -69,8 +69,12 @@ def test_a_finished_jobs_results_outlast_their_holders_though_no_scheduler_leads
         by_address = {worker.line("listening at").split()[-1]: worker for worker in workers}
         coordinators = placement.jobs[-1].by_name()["sum"].coordinators
         holders = [by_address[placement.members[index].address] for index in coordinators]
-        eventually(lambda: len(stand_ins()) == 2)
-        with paused(stand_ins()):
+        # The third worker may have taken another's stand-in over, and may have yet to start its own.
+        hosts = [by_address[own.address] for own in placement.members if own.stand_in in placement.schedulers]
+        eventually(
+            lambda: [len(stand_ins([host])) for host in hosts] == [1, 1] and len(stand_ins(workers)) == 2
+        )
+        with paused(stand_ins(workers)):
             cluster.scheduler.process.kill()
             for holder in holders:
                 holder.process.terminate()
