@@ -19,4 +19,7 @@ Only the small stall lies outside the old range, by about 0.08 ms.
 The obvious suspect was `c22cc6b8`, which [moved the sums out of `put`](sums-after-put.md). It is not the cause: five runs in turn gave 0.43, 0.53, 0.46, 0.57 and 0.47 before it, and 0.72, 0.43, 0.45, 0.40 and 0.45 with it.
 Those runs also show that this figure varies by more than the difference.
 
+So the first two commits ran again, seven times each with `--steps 40`. 0.8.0 gave 0.44, 0.42, 0.52, 0.47, 0.40, 1.15 and 0.42, and `1a8fdbbf` 0.48, 0.43, 0.49, 0.58, 0.43, 0.53 and 0.43.
+The medians are 0.44 and 0.48. That lies within the old range, but the new one was slower in nine of all eleven pairs, so a cost of about a tenth is not ruled out.
+
 Jobs whose ranks sum pay more, which that entry has.
