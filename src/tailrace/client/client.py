@@ -162,11 +162,11 @@ class Client(Closable):
                     except JobRefused:
                         if not peeks.is_lender_coming(placement, x.timeline.run, lender):
                             raise
+                        cause = "the jobs are starting again after a redistribution"
+                    except peeks.OriginUnknownError as error:
+                        cause = str(error)
                     if patience.left_s() == 0:
-                        raise TimeoutError(
-                            f"the peek had no value within {patience.timeout_s:g} s: the jobs are starting "
-                            "again after a redistribution"
-                        )
+                        raise TimeoutError(f"the peek had no value within {patience.timeout_s:g} s: {cause}")
                     time.sleep(TICK_S)
 
         spec = with_state() if reactions.has_scan(x) else compiled.plain()

@@ -36,6 +36,10 @@ class LenderEndedError(ClusterError):
     """The analysis whose state a peek borrows takes no more steps. Another may have taken its place."""
 
 
+class OriginUnknownError(ClusterError):
+    """One of several analyses that fit a peek still waits for the state that it is to go on from."""
+
+
 class Patience:
     """A peek's one timeout, however often it is submitted. That begins once the peek first waits."""
 
@@ -148,14 +152,17 @@ def _require_same_steps(lenders: list[Pipeline], run_state: RunState) -> None:
     covered = {}
     for lender in lenders:
         watermark, past = run_state.watermark_of(lender), lender.past
+        if past and past.awaits:
+            raise OriginUnknownError(f"{lender.name!r} is waiting for its state")
         since, coverage = watermark.since, watermark.coverage
         if since is None and past and past.origin:
             since, coverage = past.origin.since, past.coverage
-        covered[lender.name] = (
-            lender.steps.start if since is None else since,
-            coverage.gaps,
-            coverage.failed_checksum,
-        )
+        if since is None:  # The run state has yet to hear of its first commit. A replacement begins mid-run.
+            first = run_state.first_of(lender)
+            since = next(
+                iter(lender.steps.between(run_state.schedule.reached if first is None else first)), None
+            )
+        covered[lender.name] = since, coverage.gaps, coverage.failed_checksum
     if len({*covered.values()}) > 1:
         named = " and ".join(f"{name!r} (since step {since})" for name, (since, *_) in covered.items())
         raise JobRefused(
