@@ -14,7 +14,7 @@ The peek borrowed from the first analysis of the job that fitted.
 
 It finds all that fit, and is refused, with their names, unless they have the same first step, the same gaps and the same failed or lost steps. For the last, a state's coverage has a checksum in memory.
 
-A fresh state whose first commit had yet to reach the run state at first counted as if it began with the run, and CI met that once. It now counts from its pipeline's own first step, and the peek waits while an analysis still awaits its predecessor's state. `tests/unit/client/test_peek_lenders.py` shows both.
+A state's steps are known only once its first commit has reached the run state, so a peek that fits several waits for that. Two earlier versions worked them out from the placement, and CI met a wrong answer with each. `tests/unit/client/test_peek_lenders.py` shows the rule.
 
 Two differences are not seen: steps that failed before the state was last read from a directory, and steps that one analysis skipped while it was suspended.
 

@@ -37,7 +37,7 @@ class LenderEndedError(ClusterError):
 
 
 class OriginUnknownError(ClusterError):
-    """One of several analyses that fit a peek still waits for the state that it is to go on from."""
+    """One of several analyses that fit a peek has yet to commit, so its state's steps are not known."""
 
 
 class Patience:
@@ -151,18 +151,10 @@ def _require_same_steps(lenders: list[Pipeline], run_state: RunState) -> None:
     """Each analysis of a job has a state of its own, which may have begun later, or have missed steps."""
     covered = {}
     for lender in lenders:
-        watermark, past = run_state.watermark_of(lender), lender.past
-        if past and past.awaits:
-            raise OriginUnknownError(f"{lender.name!r} is waiting for its state")
-        since, coverage = watermark.since, watermark.coverage
-        if since is None and past and past.origin:
-            since, coverage = past.origin.since, past.coverage
-        if since is None:  # The run state has yet to hear of its first commit. A replacement begins mid-run.
-            first = run_state.first_of(lender)
-            since = next(
-                iter(lender.steps.between(run_state.schedule.reached if first is None else first)), None
-            )
-        covered[lender.name] = since, coverage.gaps, coverage.failed_checksum
+        watermark = run_state.watermark_of(lender)
+        if watermark.since is None:
+            raise OriginUnknownError(f"{lender.name!r} has yet to take a step in")
+        covered[lender.name] = watermark.since, watermark.coverage.gaps, watermark.coverage.failed_checksum
     if len({*covered.values()}) > 1:
         named = " and ".join(f"{name!r} (since step {since})" for name, (since, *_) in covered.items())
         raise JobRefused(
