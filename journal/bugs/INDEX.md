@@ -117,7 +117,7 @@ This page is generated. [The README](README.md) explains it.
 | [9105](9105-rooms-for-particles-exceed-the-worker.md) | The third priority that reads particles is refused on any worker | stops |
 | [9212](9212-changing-a-pools-kept-job-drops-steps-from-running.md) | Changing a pool's kept job drops steps from running members' states | lost |
 
-## Fixed: 1349
+## Fixed: 1350
 
 | Number | Bug | Harm |
 |---|---|---|
@@ -1431,6 +1431,7 @@ This page is generated. [The README](README.md) explains it.
 | [8956](8956-a-stop-during-a-stall-leaves-the-recipe.md) | A stop during a stall of the file system leaves the recipe | promise |
 | [9001](9001-a-run-without-a-program-has-no-results.md) | A run that ends during its recipe's backlog gets no result at all | promise |
 | [9003](9003-types-of-values-are-not-attributes.md) | The manual's `tailrace.analyses.Alert` raises after a plain import | promise |
+| [9004](9004-a-pool-serves-no-member-on-the-newest-pythons.md) | A pool serves no member on the newest Pythons | stops |
 | [9101](9101-engine-splices-outputs-after-an-empty-rank.md) | Two outputs are spliced into one step, once a rank has been empty | wrong |
 | [9102](9102-engine-particles-takes-no-star.md) | `Particles` takes no `*` | stops |
 | [9103](9103-engine-large-static-array.md) | One large static array ends the whole live output | stops |

@@ -44,15 +44,22 @@ def fork_server_from_here() -> None:
         server._forkserver_address = f"{OWN_FILES}{os.open(path, os.O_PATH)}"
         os.close(held)
         alive, server._forkserver_alive_fd = os.pipe()
+        options: dict[str, Any] = {}
+        if hasattr(server, "_forkserver_authkey"):  # Newer Pythons prove a key, which it reads from a pipe.
+            server._forkserver_authkey = os.urandom(32)
+            options["authkey_r"], key = os.pipe()
+            os.write(key, server._forkserver_authkey)
+            os.close(key)
         if not (pid := os.fork()):
             os.close(server._forkserver_alive_fd)
             signal.signal(signal.SIGTERM, signal.SIG_IGN)
             try:
-                forkserver.main(listener.detach(), alive, [])
+                forkserver.main(listener.detach(), alive, [], **options)
             finally:
                 os._exit(0)
         server._forkserver_pid = pid
-        os.close(alive)
+        for descriptor in alive, *options.values():
+            os.close(descriptor)
 
 
 def check_files() -> None:
