@@ -23,6 +23,18 @@ After SIGTERM it saves whenever a state has moved. It leaves once no run is open
 SIGTERM alone no longer ends a recorder during a run, and it says so. SIGINT does. Until it leaves, it writes every state that it has time for.
 A run that begins after a signalled recorder has left between runs has no recorder. That has no expected failure, since SIGTERM is meant to end a recorder between runs.
 
+## Why the rest has no fix
+
+A recorder that has the signal between two runs cannot tell a user who ends it from a batch system whose signal to the workers is a moment late. It has three choices, and none was built beyond the first.
+
+| Choice | What it costs |
+|---|---|
+| Leave, and let the job go on. | If a run begins before the workers' own signal, its first steps are in no saved state. Later values name them. |
+| Stay until the workers retire. | SIGTERM could never end an idle recorder, as the manual of 0.8.0 says it does. |
+| Leave, and put the job to sleep. | The next run would get no analysis and no alert after a plain `kill` of the recorder, although the manual says that the job goes on. |
+
+Only the first keeps what the manual promises, and it loses steps only if a run opens within the skew of the two signals. [9502](9502-a-recorder-that-is-signalled-as-it-starts-saves-nothing.md) has the signal that comes as a recorder starts.
+
 ## A crash that the new test found
 
 In 2 of about 70 runs the recorder had saved everything, and then died of SIGSEGV. The kernel's log gave an address in `PyThreadState_New`, with no interpreter, in a second thread.

@@ -2,7 +2,7 @@
 
 This page is generated. [The README](README.md) explains it.
 
-## Open: 53
+## Open: 52
 
 | Number | Bug | Harm |
 |---|---|---|
@@ -57,7 +57,6 @@ This page is generated. [The README](README.md) explains it.
 | [9002](9002-a-cut-off-cluster-deposes-its-replacement.md) | A cluster that is cut off takes the lead back from its replacement | stops |
 | [9401](9401-old-state-goes-on-on-a-single-block.md) | An earlier release's state behind values for each block goes on on a single block | wrong |
 | [9403](9403-new-cluster-promotes-an-untried-replacement.md) | A new cluster lets an untried replacement take over | stops |
-| [9502](9502-a-recorder-that-is-signalled-as-it-starts-saves-nothing.md) | A recorder that gets SIGTERM as it starts saves nothing | lost |
 | [9602](9602-state-may-not-share-a-factory.md) | A state is refused for the factory of its `defaultdict` | stops |
 
 ## Partly fixed: 52
@@ -117,7 +116,7 @@ This page is generated. [The README](README.md) explains it.
 | [9105](9105-rooms-for-particles-exceed-the-worker.md) | The third priority that reads particles is refused on any worker | stops |
 | [9212](9212-changing-a-pools-kept-job-drops-steps-from-running.md) | Changing a pool's kept job drops steps from running members' states | lost |
 
-## Fixed: 1350
+## Fixed: 1351
 
 | Number | Bug | Harm |
 |---|---|---|
@@ -1468,6 +1467,7 @@ This page is generated. [The README](README.md) explains it.
 | [9402](9402-refused-replacement-ends-the-recorder.md) | A replacement that is refused at a restart ends the old recipe's recorder | lost |
 | [9404](9404-recorder-leaves-early-after-a-refused-replacement.md) | After a refused replacement, a recorder leaves without the later legs' rows | lost |
 | [9501](9501-a-step-is-published-again-with-another-value.md) | A step is published again with another value | wrong |
+| [9502](9502-a-recorder-that-is-signalled-as-it-starts-saves-nothing.md) | A recorder that gets SIGTERM as it starts saves nothing | lost |
 | [9601](9601-engine-skips-the-outputs-after-a-pause.md) | The engine skips the outputs after a pause, although the analysis is idle | lost |
 | [9701](9701-solver-that-holds-the-gil-skips-steps-with-sums.md) | A solver that holds the GIL skips steps that have sums | promise |
 | [9702](9702-narrowed-sums-exceed-buffer-bytes.md) | Sums of narrowed elements exceed `buffer_bytes` | promise |

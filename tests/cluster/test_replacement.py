@@ -19,6 +19,7 @@ from tailrace.protocol.control.jobs import COORDINATOR
 from tailrace.protocol.control.status import LAST_COPIES
 from tailrace.protocol.state_machine import TICK_S
 from tailrace.protocol.timeouts import TIMEOUTS
+from tailrace.recording.recorder import Recorder
 from tests.cluster.commands import Command, run
 from tests.promises.harness.processes import paused, send
 from tests.system import PATIENCE_S, eventually
@@ -351,18 +352,23 @@ def test_a_state_whose_holders_are_both_killed_goes_on_from_its_last_save(stack,
     np.testing.assert_allclose(mean.value.values.sum(axis=1), 1)
 
 
-@pytest.mark.slow
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="bug 9502")
-def test_a_recorder_that_is_signalled_as_it_starts_saves_the_steps_of_a_job_that_goes_on(
-    stack, path, tmp_path
-):
-    kept, hold, held = tmp_path / "kept", tmp_path / "hold", tmp_path / "held"
-    (tmp_path / "edge.py").write_text(
+def write_slow_recipe(folder):
+    """Returns two paths. While the first exists, the command hangs in the file, and makes the second."""
+    hold, held = folder / "hold", folder / "held"
+    (folder / "edge.py").write_text(
         "import os, sys, time\n"
         f"while 'submit' in sys.argv and os.path.exists({str(hold)!r}):\n"
         f"    open({str(held)!r}, 'w').close()\n"
         "    time.sleep(0.05)\n" + RECIPE
     )
+    return hold, held
+
+
+@pytest.mark.slow
+def test_a_recorder_that_is_signalled_as_it_starts_saves_the_steps_of_a_job_that_goes_on(
+    stack, path, tmp_path
+):
+    kept, (hold, held) = tmp_path / "kept", write_slow_recipe(tmp_path)
     cluster, command = stack.enter_context(Allocation(path)), ("submit", path, tmp_path / "edge.py")
     (first := stack.enter_context(Command(*command, "--keep", kept))).line("Recording job")
     with Simulation(path) as simulation:
@@ -378,6 +384,49 @@ def test_a_recorder_that_is_signalled_as_it_starts_saves_the_steps_of_a_job_that
         is_saved = last_save(kept) >= simulation.steps("accepted")[-1]
         cluster.kill()
     assert is_saved
+
+
+@pytest.mark.slow
+def test_it_does_so_on_a_new_cluster_whose_scheduler_has_just_died(stack, path, tmp_path):
+    kept, (hold, held) = tmp_path / "kept", write_slow_recipe(tmp_path)
+    old, command = stack.enter_context(Allocation(path)), ("submit", path, tmp_path / "edge.py")
+    (first := stack.enter_context(Command(*command, "--keep", kept))).line("Recording job")
+    with Simulation(path) as simulation:
+        first.line("Saved the states")
+        old.send(signal.SIGTERM)
+        first.process.terminate()
+        first.wait()
+        old.kill()
+        hold.touch()
+        cluster = stack.enter_context(Allocation(path))
+        recorder = stack.enter_context(Command(*command, "--keep", kept))
+        eventually(lambda: held.exists() and simulation.steps("accepted")[-1] > last_save(kept) + 5)
+        cluster.scheduler.process.kill()
+        cluster.workers.process.terminate()
+        send(signal.SIGTERM, [process.pid for process in recorder.family()])
+        assert recorder.wait() == 128 + signal.SIGINT
+        simulation.await_skip()
+        assert last_save(kept) == simulation.steps("accepted")[-1]
+        cluster.kill()
+    assert check_rows(kept).step == last_save(kept)
+
+
+@pytest.mark.parametrize("cluster_has", ["nothing", "no worker", "no such job"])
+def test_sigterm_ends_a_starting_recorder_that_has_nothing_to_save(stack, path, tmp_path, cluster_has):
+    kept, (hold, held) = tmp_path / "kept", write_slow_recipe(tmp_path)
+    Recorder(kept).close()
+    if cluster_has == "no worker":
+        stack.enter_context(Command("scheduler", "--contact-file", path)).line("listening")
+    elif cluster_has == "no such job":
+        stack.enter_context(Allocation(path))
+        client = stack.enter_context(tailrace.Client(path))
+        eventually(lambda: client.status().workers)
+    hold.touch()
+    with Command("submit", path, tmp_path / "edge.py", "--keep", kept, "--timeout", 86400) as recorder:
+        eventually(held.exists)
+        recorder.process.terminate()
+        assert recorder.wait() == 128 + signal.SIGINT
+    assert cluster_has != "no such job" or not client.jobs()
 
 
 def listens_on(pid, ports):

@@ -19,6 +19,7 @@ from tailrace.cli import options
 from tailrace.cli.options import flag, listen_on, number, seconds
 from tailrace.cli.text import log_as, note, say
 from tailrace.errors import ClusterError
+from tailrace.net.system.sigterm import Sigterm, Terminated
 from tailrace.preload import ONE_THREAD
 
 if TYPE_CHECKING:
@@ -77,11 +78,13 @@ def _connect(address: str, timeout_s: float) -> "tailrace.Client":
     return tailrace.Client(address, timeout=timeout_s)
 
 
-def _pool_at(address: str, timeout_s: float) -> "tailrace.Pool | None":
+def _is_pool(address: str) -> bool:
     """A folder that has yet to be made counts as a pool's if it is written with a slash at its end."""
-    if address.endswith("/") or Path(address).expanduser().is_dir():
-        return tailrace.Pool(address, timeout_s)
-    return None
+    return address.endswith("/") or Path(address).expanduser().is_dir()
+
+
+def _pool_at(address: str, timeout_s: float) -> "tailrace.Pool | None":
+    return tailrace.Pool(address, timeout_s) if _is_pool(address) else None
 
 
 def _announce_cluster(workers: int) -> None:
@@ -385,6 +388,9 @@ def submit(
 ) -> None:
     """Submit the analyses that FILE's function analyses(arrays) returns, for this and every later run."""
     _interrupt_once()
+    sigterm = Sigterm()
+    if keep and not _is_pool(address):  # The imports take a while, and the directory's job may be running.
+        click.get_current_context().with_resource(sigterm.noted())
     log_as("submit")
     from tailrace.cli.notify.notifier import Notify
     from tailrace.cli.notify.silent_watch import notifying
@@ -394,12 +400,13 @@ def submit(
         Submission,
         has_campaign,
         is_left_running,
+        keep_after_sigterm,
         note_run,
         submit,
         submit_and_keep,
     )
 
-    telling = Notify(notify, quiet_for) if notify else None
+    name, telling = name or file.stem, Notify(notify, quiet_for) if notify else None
     if keep is None and keep_states is not None:
         raise click.UsageError("--keep-states needs --keep, which names the directory")
     if scan := _pool_at(address, timeout):
@@ -409,7 +416,7 @@ def submit(
             )
         scan.submit(
             load_recipe(file, keep),
-            name := name or file.stem,
+            name,
             members=members or "*",
             keep=keep,
             priority=priority,
@@ -424,25 +431,33 @@ def submit(
         return
     if members:
         raise click.UsageError(f"--members is for a pool, and {address} is no pool's folder")
+    keeping = Keep(keep, until, keep_states, keep_captures, sigterm) if keep else None
     try:
-        wanted = Submission(load_recipe(file, keep), name or file.stem, priority, replace, adopt)
-    except ValueError as error:
-        wanted, goes_on = Submission(None, name or file.stem, priority, replace, adopt), False
-        if keep and has_campaign(keep):
-            note(f"{error}. The command waits to note the run in {keep}, or to record a job that runs.")
-            with suppress(ClusterError, TimeoutError), _connect(address, timeout) as client:
-                if not (goes_on := not replace and is_left_running(client, keep)):
-                    note_run(client, keep, timeout)
-        if not goes_on:
-            raise
-    watching = notifying(telling, address, wanted.name, timeout) if telling else nullcontext()
-    with _connect(address, timeout) as client, watching as own_watch:
-        if keep is None:
-            submit(client, wanted)
-            if own_watch:
-                own_watch.stay(until)
-        else:
-            submit_and_keep(client, wanted, Keep(keep, until, keep_states, keep_captures))
+        with sigterm.interrupting():
+            try:
+                wanted = Submission(load_recipe(file, keep), name, priority, replace, adopt)
+            except ValueError as error:
+                wanted, goes_on = Submission(None, name, priority, replace, adopt), False
+                if keep and has_campaign(keep):
+                    note(
+                        f"{error}. The command waits to note the run in {keep}, or to record a job that runs."
+                    )
+                    with suppress(ClusterError, TimeoutError), _connect(address, timeout) as client:
+                        if not (goes_on := not replace and is_left_running(client, keep)):
+                            note_run(client, keep, timeout)
+                if not goes_on:
+                    raise
+            client = _connect(address, timeout)
+        with client, notifying(telling, address, name, timeout) if telling else nullcontext() as own_watch:
+            if keeping:
+                submit_and_keep(client, wanted, keeping)
+            else:
+                submit(client, wanted)
+                if own_watch:
+                    own_watch.stay(until)
+    except Terminated:
+        assert keeping
+        keep_after_sigterm(address, timeout, keeping)
 
 
 @app.command(

@@ -1,7 +1,8 @@
 """`tailrace submit` and `tailrace cancel`."""
 
 import logging
-from contextlib import suppress
+from collections.abc import Iterator
+from contextlib import contextmanager, suppress
 from dataclasses import replace
 from pathlib import Path
 from typing import TYPE_CHECKING, NamedTuple
@@ -13,20 +14,30 @@ from tailrace.cli.recipe_file import RecipeFile, check_guarded
 from tailrace.cli.text import note, say, say_if_possible
 from tailrace.client import Client, forgetting, saving
 from tailrace.client.client import wait_for_run
+from tailrace.client.directory import Directory
 from tailrace.client.feed import listings
 from tailrace.client.feed.listings import Listing
 from tailrace.client.recipes.job import RecipeJob, state_names
 from tailrace.dashboard.views.figures import latest_jobs
 from tailrace.errors import JobRefused
 from tailrace.formats.versioned import DamagedError
-from tailrace.net import loops
+from tailrace.net import contact, loops
+from tailrace.net.system.sigterm import Sigterm
 from tailrace.protocol import paths
 from tailrace.protocol.restarts.segments import new_segment
 from tailrace.protocol.state import lineage
 from tailrace.protocol.state.legs import Leg
 from tailrace.protocol.state.snapshots import History, Segment
 from tailrace.recording import Until as Until
-from tailrace.recording.manifest import LOCK, RECIPES, STATES, Contents, require_tables, with_lost_rollbacks
+from tailrace.recording.manifest import (
+    FILE_NAME,
+    LOCK,
+    RECIPES,
+    STATES,
+    Contents,
+    require_tables,
+    with_lost_rollbacks,
+)
 
 if TYPE_CHECKING:
     from tailrace.recording.recorder import Recorder
@@ -50,6 +61,8 @@ class Keep(NamedTuple):
     until: Until
     states_bytes: int | None
     captures_bytes: int
+    sigterm: Sigterm
+    """The caller has it `noted`."""
 
 
 def submit(client: Client, wanted: Submission, resume: Path | None = None) -> RecipeJob:
@@ -84,93 +97,130 @@ def submit(client: Client, wanted: Submission, resume: Path | None = None) -> Re
 def submit_and_keep(client: Client, wanted: Submission, keep: Keep) -> None:
     """If the same command was run before and its job is still there, it goes on with that job."""
     require_tables("--keep")
-    from tailrace.recording.keeper import Keeper
-    from tailrace.recording.recorder import Recorder
-
     # This waits for a failing disk, so it comes first: `resolve` would take a link there for a folder.
     was_killed = _has_lost_recorder(keep.directory.expanduser())
-    keep = keep._replace(directory=keep.directory.expanduser().resolve())
-    digest, states = wanted.file.text.digest if wanted.file else "", (keep.directory / STATES).resolve()
-    check_guarded(keep.directory)
-    with Recorder(keep.directory) as recorder:
+    with _opened(keep.directory) as (recorder, segments):
+        with keep.sigterm.interrupting():
+            jobs, over = _take_up(client, wanted, recorder, segments, was_killed)
+        _record(recorder, jobs, over, keep)
+
+
+def keep_after_sigterm(address: str, timeout_s: float, keep: Keep) -> None:
+    """For a command that had the signal as it started. It records the directory's job as that is, if it runs.
+
+    It waits for a scheduler only if a worker answers, since a stand-in then takes over.
+    """
+    has_recording = storage.exists(keep.directory.expanduser() / FILE_NAME)
+    if not (has_recording and loops.call(Directory(contact.check(address), timeout_s).has_living_worker())):
+        raise KeyboardInterrupt
+    with Client(address, timeout_s) as client:
+        if not _is_in_use(client, keep.directory):
+            raise KeyboardInterrupt
+        with _opened(keep.directory) as (recorder, segments):
+            before, states = recorder.manifest, (recorder.directory / STATES).resolve()
+            jobs = _jobs_of_recording(client, before, states)
+            jobs = [job for job in jobs if not _is_estranged(job.present_listing(), states, before, segments)]
+            if not (active := [job for job in jobs if job.present_listing().is_active]):
+                raise KeyboardInterrupt
+            _record(recorder, jobs, _ended_runs(client, active[0]), keep)
+
+
+@contextmanager
+def _opened(directory: Path) -> Iterator[tuple["Recorder", list[Segment]]]:
+    """Gives the directory's recorder, and the runs that its rows and its states agree on."""
+    from tailrace.recording.recorder import Recorder
+
+    directory = directory.expanduser().resolve()
+    states = (directory / STATES).resolve()
+    check_guarded(directory)
+    with Recorder(directory) as recorder:
         segments = storage.despite_disk_faults(
             lambda: _agreed_runs(recorder, states), f"{states} is not ready"
         )
         recorder.note_runs(segments)
-        before = recorder.manifest
-        earlier = _jobs_of_recording(client, before, states)
-        for job in list(earlier):
-            campaign = job.present_listing()
-            was_restored = files.leads_to(campaign.saved, states) and campaign.is_older_copy(
-                [segment.run for segment in segments]
-            )
-            if was_restored or _has_gone_on_elsewhere(campaign, states, before):
-                earlier.remove(job)
-                state = _state(client, campaign.name)
-                # The cluster refuses such a job for the run that it is starting in.
-                is_doomed = was_restored and state == "starting" and not campaign.is_between_legs
-                is_idle = campaign.is_active and (state == "waiting" or is_doomed)
-                if is_idle and job.name == wanted.name and (was_restored or _is_noted(campaign)):
-                    wanted = wanted._replace(replace=True)
-        active = next((job for job in earlier if job.present_listing().is_active), None)
-        if active and active.name != wanted.name and active.present_listing().is_dormant:
-            if files.leads_to(active.present_listing().saved, states):
-                active.cancel()
-            earlier.remove(active)
-            active = None
-        if active and active.name != wanted.name:
-            raise ValueError(
-                f"{keep.directory} records the running job {active.name!r}: pass that as --name, "
-                "end it with `tailrace cancel`, or use another directory"
-            )
-        over: list[Leg] = []
-        marks = wanted.file.marks if wanted.file else ()
-        # A job from the cluster before gives way to the command. If they are the same, the scheduler says so.
-        is_restored = active is not None and _is_restored(client, active.name)
-        if active and not is_restored and _goes_on_with(active, wanted, before, digest):
-            job, over = active, _ended_runs(client, active)
-            marks = before.recipe_marks if active.id == before.job_id else marks
-        elif active and was_killed and not (wanted.replace or is_restored):
-            # The file may have been edited for the next batch job, and this one's results must not be lost.
-            logger.warning(
-                "The command is not the one that submitted job %r, whose recorder was killed. "
-                "The job goes on as it is. To change it, pass --replace.",
-                active.name,
-            )
-            job, over, digest = active, _ended_runs(client, active), before.recipe
-            marks = before.recipe_marks
-        else:
-            recorder.note(job=wanted.name)
-            ended = _ended_runs(client, active) if active and is_restored else []
-            try:
-                job = submit(client, _for_recording(wanted, recorder), states)
-            except JobRefused:  # The recipe stays for the next run, and this one has to be noted too.
-                refused = _jobs_of_recording(client, recorder.manifest, states)[-1:]
-                known = [other.id for other in earlier if not (is_restored and other is active)]
-                if not (refused and refused[0].present_listing().refusal) or refused[0].id in known:
-                    raise
-                job = refused[0]
-            over = ended if active and job.id == active.id else []
-        earlier = [other for other in earlier if other.id != job.id]
-        recorder.note(
-            job=wanted.name,
-            recipe=digest,
-            recipe_marks=marks,
-            states=paths.text_of(states),
-            job_id=job.id,
-            replaced_id=earlier[0].id if earlier else 0,
+        yield recorder, segments
+
+
+def _take_up(
+    client: Client, wanted: Submission, recorder: "Recorder", segments: list[Segment], was_killed: bool
+) -> tuple[list[RecipeJob], list[Leg]]:
+    """Submits the job or finds it. Returns the `recipes` and the runs that are `over`, as for a `Keeper`."""
+    digest, states = wanted.file.text.digest if wanted.file else "", (recorder.directory / STATES).resolve()
+    before = recorder.manifest
+    earlier = _jobs_of_recording(client, before, states)
+    for job in list(earlier):
+        if _is_estranged(campaign := job.present_listing(), states, before, segments):
+            earlier.remove(job)
+            state, was_restored = _state(client, campaign.name), _was_restored(campaign, states, segments)
+            # The cluster refuses such a job for the run that it is starting in.
+            is_doomed = was_restored and state == "starting" and not campaign.is_between_legs
+            is_idle = campaign.is_active and (state == "waiting" or is_doomed)
+            if is_idle and job.name == wanted.name and (was_restored or _is_noted(campaign)):
+                wanted = wanted._replace(replace=True)
+    active = next((job for job in earlier if job.present_listing().is_active), None)
+    if active and active.name != wanted.name and active.present_listing().is_dormant:
+        if files.leads_to(active.present_listing().saved, states):
+            active.cancel()
+        earlier.remove(active)
+        active = None
+    if active and active.name != wanted.name:
+        raise ValueError(
+            f"{recorder.directory} records the running job {active.name!r}: pass that as --name, "
+            "end it with `tailrace cancel`, or use another directory"
         )
-        Keeper(recorder, [*earlier, job], over, keep.until, keep.states_bytes, keep.captures_bytes).run()
+    over: list[Leg] = []
+    marks = wanted.file.marks if wanted.file else ()
+    # A job from the cluster before gives way to the command. If they are the same, the scheduler says so.
+    is_restored = active is not None and _is_restored(client, active.name)
+    if active and not is_restored and _goes_on_with(active, wanted, before, digest):
+        job, over = active, _ended_runs(client, active)
+        marks = before.recipe_marks if active.id == before.job_id else marks
+    elif active and was_killed and not (wanted.replace or is_restored):
+        # The file may have been edited for the next batch job, and this one's results must not be lost.
+        logger.warning(
+            "The command is not the one that submitted job %r, whose recorder was killed. "
+            "The job goes on as it is. To change it, pass --replace.",
+            active.name,
+        )
+        job, over, digest = active, _ended_runs(client, active), before.recipe
+        marks = before.recipe_marks
+    else:
+        recorder.note(job=wanted.name)
+        ended = _ended_runs(client, active) if active and is_restored else []
+        try:
+            job = submit(client, _for_recording(wanted, recorder), states)
+        except JobRefused:  # The recipe stays for the next run, and this one has to be noted too.
+            refused = _jobs_of_recording(client, recorder.manifest, states)[-1:]
+            known = [other.id for other in earlier if not (is_restored and other is active)]
+            if not (refused and refused[0].present_listing().refusal) or refused[0].id in known:
+                raise
+            job = refused[0]
+        over = ended if active and job.id == active.id else []
+    earlier = [other for other in earlier if other.id != job.id]
+    recorder.note(
+        job=wanted.name,
+        recipe=digest,
+        recipe_marks=marks,
+        states=paths.text_of(states),
+        job_id=job.id,
+        replaced_id=earlier[0].id if earlier else 0,
+    )
+    return [*earlier, job], over
 
 
 def record_rest(client: Client, keep: Keep) -> None:
     """Writes what the cluster still has of the directory's job, which has been cancelled."""
-    from tailrace.recording.keeper import Keeper
     from tailrace.recording.recorder import Recorder
 
     with Recorder(directory := keep.directory.expanduser().resolve()) as recorder:
         if jobs := _jobs_of_recording(client, recorder.manifest, (directory / STATES).resolve()):
-            Keeper(recorder, jobs, [], keep.until, keep.states_bytes, keep.captures_bytes).run()
+            _record(recorder, jobs, [], keep)
+
+
+def _record(recorder: "Recorder", jobs: list[RecipeJob], over: list[Leg], keep: Keep) -> None:
+    from tailrace.recording.keeper import Keeper
+
+    Keeper(recorder, jobs, over, keep.until, keep.states_bytes, keep.captures_bytes, keep.sigterm).run()
 
 
 def _agreed_runs(recorder: "Recorder", states: Path) -> list[Segment]:
@@ -263,6 +313,17 @@ def _jobs_of_recording(client: Client, contents: Contents, states: Path) -> list
         if job.id in named or (job.name == contents.job and is_later):
             found.append(job)
     return found
+
+
+def _is_estranged(campaign: Listing, states: Path, contents: Contents, segments: list[Segment]) -> bool:
+    """Whether the job and the directory have gone separate ways, so that it must not be recorded there."""
+    return _was_restored(campaign, states, segments) or _has_gone_on_elsewhere(campaign, states, contents)
+
+
+def _was_restored(campaign: Listing, states: Path, segments: list[Segment]) -> bool:
+    """Whether an older copy has taken the place of the job's directory."""
+    runs = [segment.run for segment in segments]
+    return files.leads_to(campaign.saved, states) and campaign.is_older_copy(runs)
 
 
 def _has_gone_on_elsewhere(campaign: Listing, states: Path, contents: Contents) -> bool:

@@ -9,6 +9,7 @@ from msgspec.structs import replace
 
 from tailrace.client import deadlines
 from tailrace.errors import ClusterError
+from tailrace.net import contact
 from tailrace.net.calls import PATIENCE_S, Caller, HungUpError
 from tailrace.net.waiting import Waiting, logger
 from tailrace.protocol.control.placement import Placement
@@ -137,6 +138,16 @@ class Directory:
 
     async def probe(self, address: str) -> m.WorkerStats:
         return (await self.caller.ask(address, m.Probe(), m.WorkerStats))[0]
+
+    async def has_living_worker(self) -> bool:
+        """Waits for no scheduler. Without one, the workers are those that the contact file's log names."""
+        await self.refresh()
+        noted = contact.read_workers(known) if (known := self.caller.locator.known) else []
+        for probe in asyncio.as_completed([*map(self.probe, {*noted, *self.caller.workers})]):
+            with suppress(ClusterError):
+                await probe
+                return True
+        return False
 
     async def probe_root(self) -> m.WorkerStats:
         """Asks the first rank's primary, which is the first to get each run state."""

@@ -19,6 +19,7 @@ from tailrace.client import Client
 from tailrace.client.recipes.job import RecipeJob
 from tailrace.errors import ClusterError
 from tailrace.net import contact
+from tailrace.net.system.sigterm import Sigterm
 from tailrace.pool.folder import PoolFolder, PoolJob
 from tailrace.pool.seating import PoolMachine
 from tailrace.protocol import paths
@@ -118,4 +119,5 @@ def _record(recorder: Callable[[submit.Keep], None], job: PoolJob, member: str) 
     assert job.keep
     signal.signal(HAND_OVER, lambda *_: sys.exit())
     directory = MemberRecordings(job.keep).recording(member)
-    recorder(submit.Keep(directory, "cancelled", job.states_bytes, job.captures_bytes))
+    with (sigterm := Sigterm()).noted():
+        recorder(submit.Keep(directory, "cancelled", job.states_bytes, job.captures_bytes, sigterm))

@@ -29,6 +29,7 @@ from tailrace.client.recipes.job import RecipeJob
 from tailrace.errors import ClusterError
 from tailrace.net import loops
 from tailrace.net.calls import ClusterStopped
+from tailrace.net.system.sigterm import Sigterm
 from tailrace.protocol.control.jobs import FOREVER, Steps
 from tailrace.protocol.control.placement import JobEntry, Pipeline
 from tailrace.protocol.restarts import orphans
@@ -131,6 +132,7 @@ class Keeper:
         until: Until,
         states_bytes: int | None,
         captures_bytes: int,
+        sigterm: Sigterm,
     ) -> None:
         """`recipes` may have results that the directory lacks, and the last is the one to follow.
 
@@ -168,7 +170,7 @@ class Keeper:
         self._announcer = Announcer()
         self._refused_at: dict[RunRefusal, float] = {}
         self._said: set[str] = set()
-        self._termination = Termination()
+        self._termination = Termination(sigterm)
         self._settled_occasion: _Occasion | None = None
 
     def run(self) -> None:
@@ -177,13 +179,12 @@ class Keeper:
         gc.freeze()  # A full collection would otherwise walk all of Zarr and xarray, many times in each save.
         try:
             self._confirmer.begin(self._campaign.id, self._recipe_ids)
-            with self._termination.on_sigterm():
-                logger.info(
-                    "Recording job %r in %s. Ctrl-C stops the recording, and not the job.",
-                    self._campaign.name,
-                    self._recorder.directory,
-                )
-                error = self._keep()
+            logger.info(
+                "Recording job %r in %s. Ctrl-C stops the recording, and not the job.",
+                self._campaign.name,
+                self._recorder.directory,
+            )
+            error = self._keep()
         except ClusterStopped:
             error = self._after_stop()
         except KeyboardInterrupt:

@@ -7,17 +7,16 @@ A recorder that has had the signal leaves once no further step can be accepted, 
 disk. No further step can be accepted while no run is open, or while all workers retire.
 """
 
-import signal
-from collections.abc import Iterable, Iterator
-from contextlib import contextmanager
+from collections.abc import Iterable
 
 from tailrace.client.feed.progress import RunProgress
+from tailrace.net.system.sigterm import Sigterm
 from tailrace.protocol.control.placement import Pipeline
 from tailrace.protocol.state.captures import Event
 
 
 class Termination:
-    def __init__(self) -> None:
+    def __init__(self, sigterm: Sigterm) -> None:
         self.is_urgent = False
         """Whether a kill may come at any moment."""
         self.is_held_by_run = False
@@ -34,24 +33,11 @@ class Termination:
         """The pipelines that will get no further step before the kill. It is empty until the signal."""
         self.growing: dict[int, list[Event]] = {}
         """By pipeline: the captures that wait for steps while all workers retire, unless it is drained."""
-        self._is_requested = self._was_requested_before_look = False
-
-    @contextmanager
-    def on_sigterm(self) -> Iterator[None]:
-        """A batch system may repeat the signal, which changes nothing."""
-
-        def request(*_: object) -> None:
-            self._is_requested = True
-
-        before = signal.signal(signal.SIGTERM, request)
-        try:
-            yield
-        finally:
-            signal.signal(signal.SIGTERM, before)
+        self._sigterm, self._was_requested_before_look = sigterm, False
 
     def begin_look(self) -> None:
         """Only a look at the cluster that began after the signal shows all that was committed before it."""
-        self._was_requested_before_look = self._is_requested
+        self._was_requested_before_look = self._sigterm.has_come
 
     def follow(self, pipelines: Iterable[Pipeline], progress: RunProgress) -> None:
         """Moves the goals. Settled ones stand, since the rows of skipped steps never end."""

@@ -14,6 +14,7 @@ import tailrace
 from tailrace.campaign import files
 from tailrace.cli import submit as command_line
 from tailrace.cli.recipe_file import load_recipe
+from tailrace.net.system.sigterm import Sigterm
 from tests.cluster.batch_jobs import RECIPE, bridge_at, put, simulate
 from tests.cluster.commands import Command, one_rank, run
 from tests.system import PATIENCE_S, eventually
@@ -145,7 +146,8 @@ def test_a_run_that_is_over_as_soon_as_the_job_is_submitted_ends_the_command(
     monkeypatch.setattr(command_line, "submit", submit_and_run)
     file = recipe_file(tmp_path, "{'x': phi.sum(axis=(1, 2))}")
     wanted = command_line.Submission(load_recipe(file), "edge", 0, False, {})
-    command_line.submit_and_keep(client, wanted, command_line.Keep(tmp_path / "kept", "closed", None, 0))
+    keep = command_line.Keep(tmp_path / "kept", "closed", None, 0, Sigterm())
+    command_line.submit_and_keep(client, wanted, keep)
     assert list(rows(tmp_path / "kept", "x").value.values) == [4]
 
 

@@ -4,6 +4,7 @@ import signal
 from types import SimpleNamespace
 
 from tailrace.client.feed.progress import Headway
+from tailrace.net.system.sigterm import Sigterm
 from tailrace.protocol.control.jobs import FOREVER, Steps
 from tailrace.protocol.control.placement import Watermark
 from tailrace.recording.termination import Termination
@@ -17,14 +18,14 @@ def progress_at(step, may_offer_steps, has_open_steps, is_retiring=False):
 
 
 def test_the_goals_move_while_a_step_can_be_accepted_and_then_chase_no_skipped_steps():
-    termination = Termination()
+    termination = Termination(sigterm := Sigterm())
 
     def goal_at(step, is_retiring, has_open_steps):
         termination.begin_look()
         termination.follow([PIPELINE], progress_at(step, not is_retiring, has_open_steps, is_retiring))
         return termination.is_settled, termination.last_results[PIPELINE.id]
 
-    with termination.on_sigterm():
+    with sigterm.noted():
         signal.raise_signal(signal.SIGTERM)
     assert goal_at(5, False, False) == (False, 4)
     assert goal_at(7, True, True) == (False, 6)
@@ -33,16 +34,16 @@ def test_the_goals_move_while_a_step_can_be_accepted_and_then_chase_no_skipped_s
 
 
 def test_a_look_that_began_before_the_signal_sets_no_goals():
-    termination = Termination()
+    termination = Termination(sigterm := Sigterm())
     termination.begin_look()
-    with termination.on_sigterm():
+    with sigterm.noted():
         signal.raise_signal(signal.SIGTERM)
     termination.follow([], progress_at(0, may_offer_steps=False, has_open_steps=False))
     assert not termination.is_settled
 
 
 def test_saves_are_urgent_while_all_workers_retire_even_without_a_signal():
-    termination = Termination()
+    termination = Termination(Sigterm())
     for is_retiring in (False, True, False):
         termination.follow([PIPELINE], progress_at(5, not is_retiring, False, is_retiring))
         assert termination.is_urgent == is_retiring and not termination.is_settled
