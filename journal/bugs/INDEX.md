@@ -1471,3 +1471,4 @@ This page is generated. [The README](README.md) explains it.
 | [9601](9601-engine-skips-the-outputs-after-a-pause.md) | The engine skips the outputs after a pause, although the analysis is idle | lost |
 | [9701](9701-solver-that-holds-the-gil-skips-steps-with-sums.md) | A solver that holds the GIL skips steps that have sums | promise |
 | [9702](9702-narrowed-sums-exceed-buffer-bytes.md) | Sums of narrowed elements exceed `buffer_bytes` | promise |
+| [9960](9960-no-stand-in-before-the-first-heartbeat.md) | A scheduler that is lost before its first heartbeat is never replaced | stops |

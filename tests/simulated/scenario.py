@@ -87,7 +87,7 @@ class Cluster:
         self.scheduler = self.world.nodes["scheduler"]
         machine.unix_time = UNIX_TIME + self.world.now + self.draw_skew_s()
         if self.has_stand_ins:
-            self.world.start_thread(node, "heartbeats", Heartbeats(machine, machine.log, ""))
+            self.world.start_thread(node, "heartbeats", Heartbeats(machine, machine.log))
         return node
 
     def _follow_log(self, node):

@@ -72,6 +72,7 @@ class Regrouping:
             former_holders=sorted(absences.pairs - placement.pairs()),
             cluster=entry.cluster,
             schedulers=[entry.leader.address, *(host.stand_in for host in stand_in_hosts(placement.members))],
+            contact_file=entry.leader.contact_file,
         )
         of_run = (report for report in reports.values() if report.placement.run.is_same_run(placement.run))
         closed = frozenset[int]().union(*(report.closed for report in of_run))

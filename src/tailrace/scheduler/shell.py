@@ -153,7 +153,7 @@ class SchedulerShell(_LogShell[Scheduler]):
     async def lead(self, listener: socket.socket) -> None:
         """Returns once the process should end, or another scheduler has claimed the cluster."""
         machine = self.machine
-        heartbeats = _RestingShell(Heartbeats(machine, machine.log, self._own.path), token=self.token)
+        heartbeats = _RestingShell(Heartbeats(machine, machine.log), token=self.token)
         loops.background().call_soon_threadsafe(heartbeats.start)
         self.pulse_counter = PulseCounter(listener)
         self.start()

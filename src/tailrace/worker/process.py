@@ -424,10 +424,7 @@ class _StoreShell(Shell[Store]):
     def _start_stand_in(self, link: Link) -> None:
         own_end, its_end = socket.socketpair()
         self.spawn(self.connect(link, None, dialled=True).adopt(own_end))
-        written = self._locator.known.path if self._locator.known else ""
-        contact_files = [
-            *filter(None, [self.machine.stand_in.leading.contact_file or written, self._scheduler])
-        ]
+        contact_files = [self.machine.view.placement.contact_file, self._scheduler]
         run = partial(self.run_stand_in, its_end, self.machine.member, self._host, contact_files)
         self.spawn(loops.in_daemon_thread(run))
 

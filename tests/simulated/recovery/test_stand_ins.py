@@ -42,6 +42,16 @@ def test_no_step_is_skipped_and_no_result_is_over_four_seconds_late(way, machine
 
 
 @pytest.mark.parametrize("way", WAYS)
+def test_a_scheduler_that_is_lost_before_its_first_heartbeat_is_replaced(way):
+    with mock.patch.object(Heartbeats, "watch"):
+        story = Story(has_stand_ins=True)
+        befall(story.world, [story.cluster.scheduler], way)
+    assert story.world.run(10, lambda: leader(story).is_stand_in)
+    assert flows(story, 4)
+    assert story.finish() == []
+
+
+@pytest.mark.parametrize("way", WAYS)
 def test_the_other_of_two_machines_does_not_take_the_cluster_with_it(way):
     story = Story(has_stand_ins=True)
     befall(story.world, story.cluster.workers[1:], way)

@@ -370,6 +370,8 @@ class Placement(Struct, frozen=True):
     """If it has begun ahead of the leadership log: the latest epoch that the log then had."""
     earlier_cuts: list[EarlierCut] = []
     """By these a new scheduler prices the steps that are held."""
+    contact_file: str = ""
+    """The path that the scheduler was given. The stand-ins find the leadership log beside it."""
 
     @property
     def version(self) -> tuple[int, int]:

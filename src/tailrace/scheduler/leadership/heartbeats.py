@@ -24,11 +24,11 @@ class WatchedScheduler(Protocol):
 
 
 class Heartbeats(Machine):
-    def __init__(self, scheduler: WatchedScheduler, log: Log, contact_file: str) -> None:
+    def __init__(self, scheduler: WatchedScheduler, log: Log) -> None:
         """It only reads values that the scheduler replaces whole, and so needs no lock."""
         super().__init__()
         self._scheduler, self._log = scheduler, log
-        self._leading = Leading(log.latest.leader.id, log.latest.epoch, contact_file)
+        self._leading = Leading(log.latest.leader.id, log.latest.epoch)
         self._links: dict[str, Link] = {}
         """By the address of each worker that keeps a stand-in."""
         self._scheduler_ticks = self._hung_ticks = 0

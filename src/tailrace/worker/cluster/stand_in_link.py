@@ -11,7 +11,7 @@ from tailrace.protocol.wire.messages import CouldLead, Leading, Vacancy
 
 class StandInLink:
     def __init__(self, machine: Machine, member: Member) -> None:
-        self.leading = Leading("", 0, "")
+        self.leading = Leading("", 0)
         """The heartbeat of the latest scheduler that has sent one."""
         self._machine, self._member = machine, member
         self._placement = Placement()
@@ -81,8 +81,7 @@ class StandInLink:
         self._placement, ticks = placement, self._machine.ticks
         self._silent_ticks += 1
         self._missed_pulses = min(missed_pulses, self._silent_ticks * PULSES_PER_TICK)
-        is_listed = self._member.stand_in in placement.schedulers and bool(self.leading.leader or self._link)
-        is_wanted = is_listed or self._abandoned_in == placement.epoch
+        is_wanted = self._member.stand_in in placement.schedulers or self._abandoned_in == placement.epoch
         if is_wanted and self._link is None and ticks >= self._start_at:
             self._link, self._start_at = self._machine.dial(STAND_IN), ticks + TIMEOUTS.failover
         elif not is_wanted and self._link is not None:

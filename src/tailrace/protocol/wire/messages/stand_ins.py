@@ -12,7 +12,6 @@ class Leading(Message):
     """The id of its claim in the log."""
     epoch: int
     """The epoch of that claim, which orders the schedulers."""
-    contact_file: str
 
 
 class CouldLead(Message):
