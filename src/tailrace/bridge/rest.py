@@ -39,8 +39,8 @@ class Habit:
     """How the latest step of some cut was put. Its orders and its forms are those of one and the same put."""
 
     orders: Orders
-    pause_s: float
-    """Between its copy and the sending of its elements."""
+    pauses_s: tuple[float, float]
+    """Between its copy and the sending of its summaries, and of its elements."""
     forms: Forms | None
     rehearsal: OutlinedCopy | None = None
 

@@ -22,7 +22,7 @@ from tailrace.bridge.pool_member import Applicant
 from tailrace.bridge.rest import REST_TICKS, Habit, Rest
 from tailrace.bridge.shortcut import Forms, Ready
 from tailrace.bridge.state_machine import Rank
-from tailrace.bridge.timing import MIN_QUIET_S, StarvationDetector, pause_after, wait_for_word
+from tailrace.bridge.timing import StarvationDetector, pause_after, pause_before_summaries, wait_for_word
 from tailrace.net import frames, logs, loops
 from tailrace.net.channel import Channel
 from tailrace.net.connection import REJECTED, Connection
@@ -393,11 +393,11 @@ class RankShell(Shell[Rank]):
         self._quiet_until = copied_at + pause_s
         if lent is None:
             self.machine.stall_s = copy_s
-        habit = self._habits.get(cut)
+        habit, pauses_s = self._habits.get(cut), (pause_before_summaries(copy_s, *sizes), pause_s)
         if habit and (lent is None or (forms and forms == habit.forms)):
-            habit.pause_s = pause_s
+            habit.pauses_s = pauses_s
         elif not lent:
-            self._habits[cut] = Habit(orders, pause_s, forms)
+            self._habits[cut] = Habit(orders, pauses_s, forms)
 
     def _send_piece_alone(self) -> bool:
         """Sends the latest step without a flush, if it needs none. Returns whether it did."""
@@ -456,7 +456,7 @@ class RankShell(Shell[Rank]):
                 position, max(self._steps_a_rest, session.unheard_steps)
             ):
                 if habit := self._habits.get(reservation.cut):
-                    rest.prepare(step, reservation, habit.orders, (MIN_QUIET_S, habit.pause_s))
+                    rest.prepare(step, reservation, habit.orders, habit.pauses_s)
                     if is_settled and (own := rest.ready(step, habit)):
                         own.receipt.source = self
                         ready.append(own)

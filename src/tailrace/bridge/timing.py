@@ -40,14 +40,24 @@ def wait_for_word(step_s: float) -> float:
     return min(WORD_SHARE * step_s, PUT_TIMEOUT_S)
 
 
-def pause_after(
-    copy_s: float, step_s: float, own_bytes: float, most_bytes: float, *, has_summaries: bool
-) -> float:
-    """How long a step's elements wait, since sending them would slow the ranks that are still copying.
+def longest_copy_s(copy_s: float, own_bytes: float, most_bytes: float) -> float:
+    """For how long the rank with the largest block copies.
 
     The sizes are those of `Assignment.block_bytes`. A tiny copy's time says little about that of a large one.
     """
-    longest_s = max(copy_s, min(copy_s * most_bytes / max(1, own_bytes), most_bytes / COPY_BYTES_PER_S))
+    return max(copy_s, min(copy_s * most_bytes / max(1, own_bytes), most_bytes / COPY_BYTES_PER_S))
+
+
+def pause_before_summaries(copy_s: float, own_bytes: float, most_bytes: float) -> float:
+    """How long a resting rank's summaries wait. The native thread sends them, so they slow others little."""
+    return min(MIN_QUIET_S, longest_copy_s(copy_s, own_bytes, most_bytes))
+
+
+def pause_after(
+    copy_s: float, step_s: float, own_bytes: float, most_bytes: float, *, has_summaries: bool
+) -> float:
+    """How long a step's elements wait, since sending them would slow the ranks that are still copying."""
+    longest_s = longest_copy_s(copy_s, own_bytes, most_bytes)
     if has_summaries:
         longest_s = max(SUMMARY_QUIET_COPIES * longest_s, SUMMARY_QUIET_S)
     return min(MAX_QUIET_S, max(MIN_QUIET_S, copy_s, min(longest_s, QUIET_SHARE * step_s)))

@@ -5,7 +5,7 @@ from unittest import mock
 import pytest
 
 from tailrace.bridge.receipt import Receipt
-from tailrace.bridge.timing import AcceptancePredictor, pause_after
+from tailrace.bridge.timing import AcceptancePredictor, pause_after, pause_before_summaries
 from tailrace.net.pump import Turn
 from tailrace.protocol.wire.messages import Key, Kind
 from tailrace.worker.ingest.intake import Intake
@@ -78,3 +78,11 @@ def test_a_worker_judges_by_the_sizes_until_it_has_timed_a_piece():
 )
 def test_elements_wait_for_the_machines_largest_copy(copy_s, step_s, own_bytes, most_bytes, pause_s):
     assert pause_after(copy_s, step_s, own_bytes, most_bytes, has_summaries=False) == pytest.approx(pause_s)
+
+
+@pytest.mark.parametrize(
+    ("copy_s", "own_bytes", "most_bytes", "pause_s"),
+    [(4e-4, 1e6, 1e6, 4e-4), (4e-4, 1e6, 4e6, 16e-4), (4e-4, 1e6, 1e8, 3e-3), (0.03, 5e7, 5e7, 3e-3)],
+)
+def test_summaries_wait_for_the_largest_copy_unless_that_is_long(copy_s, own_bytes, most_bytes, pause_s):
+    assert pause_before_summaries(copy_s, own_bytes, most_bytes) == pytest.approx(pause_s)
