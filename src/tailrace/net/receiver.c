@@ -20,6 +20,7 @@
 #include <unistd.h>
 
 #include "incoming.h"
+#include "system/cores.h"
 
 #define STRETCH_BYTES (256 << 10) /* The most that one read takes, so that it is tagged in the core's own cache. */
 #define TURN_STRETCHES 4          /* After these, a thread looks whether an earlier job has bytes. */
@@ -380,6 +381,10 @@ static bool take_buffers(Job *job, PyObject *body, PyObject *progress) {
     return false;
 }
 
+static void confine(Pump *pump, const cpu_set_t *cores) {
+    for (int i = 0; i < pump->thread_count; i++) pthread_setaffinity_np(pump->threads[i], sizeof *cores, cores);
+}
+
 static PyObject *fill(PyObject *Py_UNUSED(module), PyObject *arguments) {
     Pump *pump;
     Stream *stream;
@@ -398,6 +403,9 @@ static PyObject *fill(PyObject *Py_UNUSED(module), PyObject *arguments) {
     }
     publish(job, progress_bytes);
     job->fd = fcntl(fd, F_DUPFD_CLOEXEC, 0);
+    Cores cores; /* The event loop has further links to hand over, so a resting pump should wake beside it. */
+    bool moves = !__atomic_load_n(&pump->busy_count, __ATOMIC_RELAXED) && find_cores(getpid(), &cores);
+    if (moves) confine(pump, &cores.others);
     pthread_mutex_lock(&pump->mutex); /* The thread that gets the first event must find the job in the list. */
     struct epoll_event event = {EPOLLIN | EPOLLET, {.fd = job->fd}};
     int error = job->fd < 0 || epoll_ctl(pump->epoll_fd, EPOLL_CTL_ADD, job->fd, &event) < 0 ? errno : 0;
@@ -405,6 +413,7 @@ static PyObject *fill(PyObject *Py_UNUSED(module), PyObject *arguments) {
     while (*place && !goes_before(job, *place)) place = &(*place)->next;
     if (!error) job->next = *place, *place = job;
     pthread_mutex_unlock(&pump->mutex);
+    if (moves) confine(pump, &cores.all);
     if (!error) Py_RETURN_NONE;
     free_job(pump, job);
     errno = error;

@@ -189,6 +189,9 @@ class Shell(Generic[M]):
     def send(self, link: Link, to: Connection, message: Message, payload: Payload) -> None:
         to.send(message, payload)
 
+    def drain(self, link: Link, to: Connection) -> None:
+        to.drain()
+
     def hangup(self, link: Link) -> None:
         self._reread_contact(link)
         # Its scheduler may have been replaced while it was cut off, and still answer.
@@ -231,8 +234,8 @@ class Shell(Generic[M]):
                 self._log.warning("a connection is given up: %s", error)
                 if isinstance(action, Send | Dial):
                     self._fail(action.link, str(error))
-        for to in written.values():
-            to.drain()
+        for link, to in written.items():
+            self.drain(link, to)
         for action in actions:
             if type(action) is DeferredTask:
                 self.run_deferred(action)

@@ -108,6 +108,9 @@ class Pipelines:
         """Whether the link is to an executor."""
         return link in self.seated
 
+    def is_engine(self, link: Link) -> bool:
+        return link in self.seated and next(iter(self.seated[link].values())).executor.is_engine
+
     def executor_of(self, pipeline: int) -> Link | None:
         driver = self.drivers.get(pipeline)
         return driver.link if driver and driver.has_work and not driver.error else None

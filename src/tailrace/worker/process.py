@@ -474,6 +474,12 @@ class _StoreShell(Shell[Store]):
         else:
             to.send(message, payload)
 
+    def drain(self, link: Link, to: Connection) -> None:
+        if (executor := self._executors.get(link)) and self.machine.pipelines.is_engine(link):
+            executor.wake_elsewhere(to.drain)
+        else:
+            to.drain()
+
     def flush(self) -> None:
         """What the events have called for leaves first, since an alert may wait for it."""
         if self._timer:

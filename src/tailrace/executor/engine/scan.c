@@ -11,7 +11,9 @@
 #include <stdlib.h>
 #include <string.h>
 #include <time.h>
+#include <unistd.h>
 
+#include "../../net/system/cores.h"
 #include "../../simd/kernel.h"
 
 /* A piece's operands together take about this much in one turn, which must stay in a core's own cache. */
@@ -107,8 +109,14 @@ static void scan_in_threads(Scan *scan, int threads) {
     int started = 0;
     if (threads > 1 && !pthread_attr_init(&attributes)) {
         pthread_attr_setstacksize(&attributes, STACK_BYTES);
+        Cores cores;
+        bool moves = find_cores(getpid(), &cores);
+        if (moves)
+            pthread_attr_setaffinity_np(&attributes, sizeof cores.others, &cores.others);
         while (started + 1 < Py_MIN(threads, MOST_THREADS) && !pthread_create(helpers + started, &attributes, scan_pieces, scan))
             started++;
+        for (int n = 0; moves && n < started; n++)
+            pthread_setaffinity_np(helpers[n], sizeof cores.all, &cores.all);
         pthread_attr_destroy(&attributes);
     }
     scan_pieces(scan);

@@ -19,7 +19,7 @@ from tailrace.executor.engine.flow import PassRule, Tables
 from tailrace.executor.kernels.scanning import Pending, Scan, as_scan
 
 MOST_THREADS = 8
-THREAD_BYTES = 8 << 20
+THREAD_BYTES = 2 << 20
 """A further thread is started for each so many bytes that the passes read, as far as there are cores."""
 BATCH_BYTES = 128 << 20
 """A scan takes no further piece once there is one for each core, and its kernels read this much on each."""
@@ -187,7 +187,7 @@ def _batch(steps: Sequence[Passes[Any]], taken: list[Any]) -> tuple[list[list[An
     """The arguments of the native scan. Its passes are also added to `taken`."""
     pieces: list[list[Any]] = []
     read_bytes = output_bytes = 0
-    cores = min(MOST_THREADS, len(os.sched_getaffinity(0)))
+    cores = min(MOST_THREADS, len(os.sched_getaffinity(os.getpid())))
     for number, partition in dict.fromkeys((step.step, key) for step in steps for key in step.waiting):
         piece: list[Any] = []
         for step in steps:

@@ -5,6 +5,7 @@ import os
 import select
 import signal
 import socket
+from collections.abc import Callable
 from concurrent.futures import Future
 from contextlib import suppress
 from importlib import import_module
@@ -14,6 +15,7 @@ import psutil
 
 from tailrace.errors import ClusterError
 from tailrace.net.activity import IDLE, LOADING, SPOILED_STATUS, Activity, Work
+from tailrace.net.system import _cores
 from tailrace.net.threads import ThreadPool
 from tailrace.protocol.control.memory import EXECUTOR_BASE_BYTES
 from tailrace.protocol.state_machine import TICK_S
@@ -171,6 +173,13 @@ class Executor:
     def demote(self, demotion: int) -> None:
         """Sets by how many steps of niceness it stands behind the worker's most urgent executors."""
         self._activity.demote(demotion)
+
+    def wake_elsewhere(self, write: Callable[[], None]) -> None:
+        """Has the write wake it on another core than the store's. See `net/system/cores.h`.
+
+        It is only for engines, since a thread that an analyst's code starts just then would lack that core.
+        """
+        _cores.wake_elsewhere(self._handle.pid if self._handle else 0, self._activity.thread(), write)
 
     def disconnect(self) -> None:
         """Its socket has closed. It counts as dead once its exit status has come, or is overdue."""

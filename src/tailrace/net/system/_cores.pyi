@@ -1,0 +1,3 @@
+from collections.abc import Callable
+
+def wake_elsewhere(process: int, thread: int, wake: Callable[[], None], /) -> None: ...
