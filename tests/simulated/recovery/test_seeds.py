@@ -125,10 +125,11 @@ def test_a_planted_bug_is_caught(bug):
 
 
 @pytest.mark.slow
+@pytest.mark.timeout(900)  # A change of the protocol can move that seed, and all 400 take ten minutes.
 def test_the_seeds_catch_a_scheduler_that_does_not_wait_for_silent_workers():
     """Few seeds draw the fault that shows it, so the search begins at one that does."""
     with mock.patch.object(AbsentWorkers, "miss", lambda *_: None):
-        assert any(scenario.BASIC.run(seed) for seed in [*range(88, 400), *range(88)])
+        assert any(scenario.BASIC.run(seed) for seed in [*range(184, 400), *range(184)])
 
 
 def _cut_both_coordinators_off():
