@@ -17,6 +17,7 @@ Each bug has [an entry of its own](bugs/INDEX.md), and designs that lost lie bes
 | Entry | Question |
 |---|---|
 | [sums-after-put.md](sums-after-put.md) | Why does a rank sum after `put`, and with an interpreter? |
+| [sums-in-a-thread.md](sums-in-a-thread.md) | How do a rank's sums hold up neither `put` nor a higher job? |
 | [stall.md](stall.md) | What does `put` cost beyond its copy? |
 | [rank-costs.md](rank-costs.md) | What does a rank pay, once `put` no longer waits? |
 | [quiet-rank.md](quiet-rank.md) | How does a rank get through a step with one waking of Python? |

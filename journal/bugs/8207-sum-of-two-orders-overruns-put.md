@@ -1,6 +1,6 @@
 # 8207: A sum over a C array times a Fortran array overruns every put
 
-State: partly fixed. Harm: promise. Found by the tester of the ranks, a model.
+State: fixed. Harm: promise. Found by the tester of the ranks, a model.
 
 ## How it showed
 
@@ -16,8 +16,10 @@ The sum follows one array's order, and took one element of the other from each c
 
 ## Test
 
-`test_put_only_copies_and_the_sums_come_from_that_copy` in `tests/unit/protocol/test_sums.py`. No test times a put. `test_a_higher_alert_does_not_wait_for_a_lower_jobs_sum` in `tests/cluster/bridge/test_sums_in_the_simulation.py` is an expected failure for what is left.
+`test_put_only_copies_and_the_sums_come_from_that_copy` in `tests/unit/protocol/test_sums.py`. No test times a put.
+`test_a_higher_job_does_not_wait_for_a_lower_jobs_sum` in `tests/cluster/bridge/test_sums_in_the_simulation.py` shows the second fix.
 
 ## Cost
 
-The sum is still slow, but now in the bridge's thread, where it delays the step's results, and can cost a higher job steps. See [the design](../sums-after-put.md#what-it-costs).
+The sum is still slow, and its own job skips steps if it takes longer than one.
+At first it ran in the bridge's Python thread, where it cost a higher job steps too. It now has [a native thread](../sums-in-a-thread.md).

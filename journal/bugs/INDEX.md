@@ -59,7 +59,7 @@ This page is generated. [The README](README.md) explains it.
 | [9403](9403-new-cluster-promotes-an-untried-replacement.md) | A new cluster lets an untried replacement take over | stops |
 | [9602](9602-state-may-not-share-a-factory.md) | A state is refused for the factory of its `defaultdict` | stops |
 
-## Partly fixed: 52
+## Partly fixed: 51
 
 | Number | Bug | Harm |
 |---|---|---|
@@ -100,7 +100,6 @@ This page is generated. [The README](README.md) explains it.
 | [8016](8016-halves-of-two-simulations-mix.md) | Halves of two simulations mix in one process, or behind containers | wrong |
 | [8022](8022-a-faulty-replacement-between-runs-wins.md) | A replacement that raises wins if it comes between two runs | stops |
 | [8029](8029-hung-mount-ends-all-saves.md) | One worker's hung mount silently ends all saves | stops |
-| [8207](8207-sum-of-two-orders-overruns-put.md) | A sum over a C array times a Fortran array overruns every put | promise |
 | [8303](8303-peek-takes-another-analysis-average.md) | A peek takes another analysis' average | wrong |
 | [8304](8304-wait-for-analysis-is-true-for-nobody.md) | `wait_for_analysis` is true for steps that no job gets | promise |
 | [8306](8306-transposed-lazy-operand.md) | A transposed lazy operand fails every step from a redistribution on | stops |
@@ -116,7 +115,7 @@ This page is generated. [The README](README.md) explains it.
 | [9105](9105-rooms-for-particles-exceed-the-worker.md) | The third priority that reads particles is refused on any worker | stops |
 | [9212](9212-changing-a-pools-kept-job-drops-steps-from-running.md) | Changing a pool's kept job drops steps from running members' states | lost |
 
-## Fixed: 1351
+## Fixed: 1352
 
 | Number | Bug | Harm |
 |---|---|---|
@@ -1363,6 +1362,7 @@ This page is generated. [The README](README.md) explains it.
 | [8204](8204-crash-at-exit-in-llvm.md) | A simulation crashes at its exit while the rank compiles a sum | stops |
 | [8205](8205-sum-over-short-axes-overruns-put.md) | A sum over short axes overruns every put | promise |
 | [8206](8206-first-sum-with-ghosts-overruns-put.md) | The first sum of a vector field with ghost cells overruns `put` | promise |
+| [8207](8207-sum-of-two-orders-overruns-put.md) | A sum over a C array times a Fortran array overruns every put | promise |
 | [8208](8208-put-waits-for-llvm.md) | `put` waits while LLVM is loaded | promise |
 | [8209](8209-uncompiled-sum-stops-every-job.md) | A low job's sum that a rank cannot compile stops every job | stops |
 | [8210](8210-packing-nan-overruns-put.md) | Packing a field with NaN overruns every put | promise |

@@ -17,15 +17,15 @@ from tailrace.bridge.arrays.buffers import Reservation
 from tailrace.bridge.arrays.cutting import Orders
 from tailrace.bridge.shortcut import Forms, OutlinedCopy, Ready
 from tailrace.bridge.state_machine import Rank
-from tailrace.bridge.timing import LEAST_GIL_WAIT_S
+from tailrace.bridge.timing import LEAST_GIL_WAIT_S, MIN_QUIET_S
 from tailrace.net import _sender, frames
 from tailrace.net.channel import Channel
 from tailrace.net.connection import Connection
-from tailrace.net.stream.segments import MAX_BODY_BYTES
 from tailrace.protocol.arrays.shifts import Shift
 from tailrace.protocol.state_machine import TICK_S, Link, Payload
 from tailrace.protocol.timeouts import TIMEOUTS
 from tailrace.protocol.wire.messages import Beat, Proceed, TileCopy
+from tailrace.simd import _native
 
 REST_TICKS = TIMEOUTS.beat + 1
 """A rest ends if no heartbeat has come for this long."""
@@ -82,12 +82,11 @@ class Rest:
         segments = []
         for copy, payload in machine.copies(step, pi, tiles, self.checkpoints):
             channel = self._channels[self._links.link_for(copy)]
-            bodies: list[Payload] = [head := frames.head(copy, len(payload))]
+            head: Payload = frames.head(copy, len(payload))
             if not isinstance(copy, TileCopy):
-                bodies[0] = memoryview(bytearray(head))
-                time = memoryview(bodies[0])[head.rindex(TIME.pack(pi)) :]
-            bodies += [payload[at : at + MAX_BODY_BYTES] for at in range(0, len(payload), MAX_BODY_BYTES)]
-            segments += channel.segments(bodies, delays_s[channel is not self._primary])
+                time_at, head = bytes(head).rindex(TIME.pack(pi)), memoryview(bytearray(head))
+                time = head[time_at:]
+            segments += channel.segments(head, payload, delays_s[channel is not self._primary])
         self._prepared[step] = Prepared(
             _sender.prepare(self._queues, segments), reservation, orders, tiles, time
         )
@@ -105,9 +104,16 @@ class Rest:
                 return None
         session, receipt = self._machine.session, reservation.entry.receipt
         assert session and receipt
-        copy = plan.outlines, plan.blocks, reservation.piece, plan.parts
+        copy = (
+            plan.outlines,
+            plan.blocks,
+            reservation.piece,
+            reservation.cut.room_aside(reservation.piece, reservation.aside),
+            plan.parts,
+        )
+        sums = (reservation.tasks, MIN_QUIET_S) if reservation.tasks else None
         terms = session.assignment.small, self._primary.queue, LEAST_GIL_WAIT_S
-        return Ready(step, *copy, frames, time, reservation, orders, receipt, *terms)
+        return Ready(step, *copy, frames, sums, time, reservation, orders, receipt, *terms)
 
     def begin(self, heartbeat: bytes, alarm: int, alarm_at: float) -> None:
         """Each further heartbeat like this one puts off the alarm, which is a timer of the kernel."""
@@ -128,7 +134,9 @@ class Rest:
             if machine.reversals.up_to(step) != self._went_back:
                 return False
             TIME.pack_into(prepared.time, 0, time)
-        return _sender.launch(prepared.frames)
+        if (is_launched := _sender.launch(prepared.frames)) and reservation.tasks:
+            _native.start_tasks(reservation.tasks, MIN_QUIET_S)
+        return is_launched
 
     def end(self) -> tuple[float, dict[int, list[tuple[TileCopy, memoryview]]]]:
         """Moves the machine's clock on. Returns the alarm's time, and the launched tiles by step."""

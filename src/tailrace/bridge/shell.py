@@ -14,7 +14,7 @@ from time import perf_counter
 from typing import TypeAlias
 from weakref import WeakKeyDictionary
 
-from tailrace.bridge import _copy, late_puts
+from tailrace.bridge import _copy, late_puts, summing
 from tailrace.bridge._shortcut import Shortcut
 from tailrace.bridge.arrays.buffers import Reservation
 from tailrace.bridge.arrays.cutting import Arrays, Cut, Orders
@@ -203,8 +203,9 @@ class RankShell(Shell[Rank]):
         self._holds_gil = self._starvation.was_starved(now, self._due)
         return self._holds_gil
 
-    def note_sums(self, now: float) -> None:
-        self._starvation.note_sums(now)
+    def note_summed(self) -> None:
+        if (session := self.machine.session) and session.voter.owes_vote:
+            self.flush_soon()
 
     def was_held_up(self) -> bool:
         """Whether the background thread has been kept from running since the last put."""
@@ -355,9 +356,6 @@ class RankShell(Shell[Rank]):
                 with self._lock:
                     self.machine.interrupt(put[0])
                 raise
-            if put[3].cut.has_sums and self.postponed:  # Sums take long, and a vote may be due meanwhile.
-                self._loop.call_soon(self.flush_soon)
-                return
 
     def _finish(
         self,
@@ -373,7 +371,7 @@ class RankShell(Shell[Rank]):
         launched: list[tuple[TileCopy, memoryview]] | None,
         checkpoints: tuple[int, ...] | None,
     ) -> None:
-        """Cuts the lent arrays too, makes the sums, gives the piece to the outbox, and sets its pause.
+        """Cuts the lent arrays too, starts the sums, gives the piece to the outbox, and sets its pause.
 
         `lent` is None for a put that took the shortcut, and so kept to its habit.
         """
@@ -381,6 +379,7 @@ class RankShell(Shell[Rank]):
         tiles = launched or reservation.tiles(
             orders | reservation.fill(lent or {}, False), step, self.machine.join.rank
         )
+        is_repeatable = not reservation.tasks or summing.start(reservation.tasks, self)
         with self._lock:
             self.machine.finish(step, time, tiles, shift, sent_with=checkpoints)
         (last_step, last_began), self._last_put = self._last_put, (step, began)
@@ -396,13 +395,11 @@ class RankShell(Shell[Rank]):
         habit, pauses_s = self._habits.get(cut), (pause_before_summaries(copy_s, *sizes), pause_s)
         if habit and (lent is None or (forms and forms == habit.forms)):
             habit.pauses_s = pauses_s
-        elif not lent:
+        elif is_repeatable and not lent:
             self._habits[cut] = Habit(orders, pauses_s, forms)
 
     def _send_piece_alone(self) -> bool:
         """Sends the latest step without a flush, if it needs none. Returns whether it did."""
-        if any(put[3].cut.has_sums for put in self.postponed.copy()):
-            return False
         self._finish_postponed()
         with self._lock:
             session, step = self.machine.session, self.machine.position - 1

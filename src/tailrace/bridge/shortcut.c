@@ -33,10 +33,10 @@ typedef struct {
 } Shortcut;
 
 /* The fields of `Ready` in shortcut.py, and of `HostPut` in native/calls.py. */
-enum { STEP, OUTLINES, BLOCKS, PIECE, PARTS, FRAMES, TIME, RESERVATION, ORDERS, RECEIPT, WAITS, QUEUE, PATIENCE };
+enum { STEP, OUTLINES, BLOCKS, PIECE, ASIDE, PARTS, FRAMES, SUMS, TIME, RESERVATION, ORDERS, RECEIPT, WAITS, QUEUE, PATIENCE };
 enum { SHORTCUT, VIEWS, GIVEN, SOURCES, RECEIPTS };
 
-static PyObject *array_type, *gather, *launch, *due, *position_name, *append_name, *nbytes_name, *nothing;
+static PyObject *array_type, *gather, *start_tasks, *launch, *due, *position_name, *append_name, *nbytes_name, *nothing;
 
 static double now_s(void) {
     struct timespec now;
@@ -92,7 +92,7 @@ static PyObject *next_ready(Shortcut *self, int wait, double now) {
 /* Does what `Bridge._put` does for a step that it launches. Returns false with an error set. */
 static bool copy_and_launch(Shortcut *self, PyObject *ready, PyObject *shifts, double time, double began) {
 #define OF(field) PyTuple_GetItem(ready, field)
-    PyObject *orders = PyObject_CallFunctionObjArgs(gather, OF(PIECE), OF(PARTS), Py_True, shifts, NULL);
+    PyObject *orders = PyObject_CallFunctionObjArgs(gather, OF(PIECE), OF(PARTS), Py_True, shifts, OF(ASIDE), NULL);
     if (!orders) return false;
     Py_DECREF(orders);
     if (OF(TIME) != Py_None) { /* MessagePack's floats are big-endian. */
@@ -110,6 +110,7 @@ static bool copy_and_launch(Shortcut *self, PyObject *ready, PyObject *shifts, d
     PyObject *launched = appended && !PyObject_SetAttr(self->handoff, position_name, position)
                              ? PyObject_CallFunctionObjArgs(launch, OF(FRAMES), NULL)
                              : NULL;
+    if (launched == Py_True && OF(SUMS) != Py_None) Py_XDECREF(PyObject_CallObject(start_tasks, OF(SUMS)));
     Py_XDECREF(put);
     Py_XDECREF(position);
     Py_XDECREF(appended);
@@ -264,6 +265,7 @@ static PyObject *imported(const char *module_name, const char *name) {
 PyMODINIT_FUNC PyInit__shortcut(void) {
     PyObject *module = NULL, *type = NULL;
     if ((array_type = imported("numpy", "ndarray")) && (gather = imported("tailrace.simd._native", "gather")) &&
+        (start_tasks = imported("tailrace.simd._native", "start_tasks")) &&
         (launch = imported("tailrace.net._sender", "launch")) && (due = imported("tailrace.net._sender", "due")) &&
         (position_name = PyUnicode_InternFromString("position")) && (append_name = PyUnicode_InternFromString("append")) &&
         (nbytes_name = PyUnicode_InternFromString("nbytes")) && (nothing = PyTuple_New(0)) && (hosts = PyDict_New()) &&

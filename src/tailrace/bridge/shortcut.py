@@ -21,6 +21,7 @@ from tailrace.bridge.arrays.buffers import Reservation
 from tailrace.bridge.arrays.cutting import Cut, Orders
 from tailrace.bridge.receipt import Receipt
 from tailrace.net import _sender
+from tailrace.simd import _native
 
 OUTLINE_BIT, BLOCK_BITS = 1 << 62, 40
 """As in simd/outlines.h."""
@@ -65,8 +66,11 @@ class Ready(NamedTuple):
     outlines: Mapping[str, object]
     blocks: int
     piece: memoryview
+    aside: memoryview
     parts: list[Any]
     frames: _sender.Step
+    sums: tuple[tuple[_native.Task, ...], float] | None
+    """The arguments of `start_tasks`, if the step has sums."""
     time: memoryview | None
     reservation: Reservation
     orders: Orders

@@ -2,14 +2,20 @@ from typing import NewType, TypeAlias
 
 Queue = NewType("Queue", object)
 Step = NewType("Step", object)
-Segment: TypeAlias = tuple[Queue, bytes, bytes | memoryview, bool, float]
-"""Its queue, its header unless that is a channel, its body, whether that is lent, and its delay."""
+Segment: TypeAlias = tuple[Queue, bytes, bytes | memoryview, bool, float, *tuple[bytearray, ...]]
+"""Its queue, its header unless that is a channel, its body, whether that is lent, and its delay.
+
+The segments of a frame that has a gate end with that. See stream/gates.py.
+"""
 
 def use_openssl(table: bytes, /) -> bool:
     """Takes the functions that compute tags. Returns whether they work."""
 
 def start() -> int:
     """Starts the thread if need be. Returns a descriptor that is readable when `news` has work."""
+
+def gate_keeper() -> int:
+    """Starts the thread if need be. Returns an eventfd, a write to which has it look at the gates."""
 
 def news() -> bytes:
     """Lets go of the buffers that are done with. Returns the names of channels to `collect`, as C's longs."""
@@ -30,7 +36,7 @@ def forks() -> int:
     """How many times this process has forked."""
 
 def push(segments: list[Segment], /) -> None:
-    """Adds segments to their queue, which is the same for all."""
+    """Adds segments to their queue, which is the same for all. So is their gate."""
 
 def hasten(queue: Queue, /) -> None:
     """Ends the delays of the queue's segments."""

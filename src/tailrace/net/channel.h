@@ -50,6 +50,7 @@ typedef struct Channel {
     Rest rest;
 } Channel;
 
+static Item *held; /* The items whose gates are shut, in the order in which they came. */
 static Queue *with_news;
 static bool news_due; /* Python has yet to be woken for something. */
 
@@ -179,6 +180,8 @@ static bool answer_heartbeat(Queue *queue, const char *body, Py_ssize_t size_byt
 
 static void end_delays(Queue *queue) {
     for (Item *item = queue->unwritten; item; item = item->next) item->due_ns = 0;
+    for (Item *item = held; item; item = item->next)
+        if (item->queue == queue) item->due_ns = 0;
 }
 
 /* Acts on a body that begins with `Proceed`. Returns whether it has nothing else. */
@@ -261,4 +264,21 @@ static void append_launched(Item *item) {
         activate(queue);
         item = end;
     }
+}
+
+/* Takes further items, and gives the queues all that no gate holds back. A frame's items come together and have one gate,
+ * which is looked at once for them all. So nothing gets into the middle of a frame. */
+static void pass_gates(Item *further) {
+    Item **place = &held, *passed = NULL, **passed_end = &passed;
+    while (*place) place = &(*place)->next;
+    *place = further;
+    const char *gate = NULL;
+    bool is_open = true;
+    for (Item *item = *(place = &held); item; item = *place) {
+        if (item->gate.buf != gate) gate = item->gate.buf, is_open = !gate || __atomic_load_n(gate, __ATOMIC_ACQUIRE);
+        if (is_open || item->queue->closed) *place = item->next, *passed_end = item, passed_end = &item->next;
+        else place = &item->next;
+    }
+    *passed_end = NULL;
+    append_launched(passed);
 }

@@ -10,13 +10,15 @@ from __future__ import annotations
 import asyncio
 from collections.abc import Sequence
 from itertools import count
+from typing import Any
 
 from tailrace.errors import ClusterError
-from tailrace.net import _sender, sockets
+from tailrace.net import _sender, frames, sockets
 from tailrace.net.connection import Connection
 from tailrace.net.frames import FrameReader
-from tailrace.net.stream import bulk
+from tailrace.net.stream import bulk, gates
 from tailrace.net.stream.parsing import Reader
+from tailrace.net.stream.segments import MAX_BODY_BYTES, take_bodies
 from tailrace.net.stream.tags import LinkKeys
 from tailrace.protocol.state_machine import Message, Payload, Use
 
@@ -41,13 +43,33 @@ class Channel(Connection):
     queue: _sender.Queue
     """It exists once the link is `proven`."""
 
+    def __init__(self, *arguments: Any, **keywords: Any) -> None:
+        super().__init__(*arguments, **keywords)
+        self._gated: list[tuple[bytes, Payload]] = []
+        """The head and the payload of each frame with a gate, until `drain`."""
+
     @property
     def damaged_frames(self) -> int:
         return _sender.state(self.queue)[1] if self.proven else 0
 
-    def segments(self, bodies: Sequence[Payload], delay_s: float) -> list[_sender.Segment]:
-        is_bulk = self._use is Use.BULK
-        return [(self.queue, b"", body, is_bulk and bulk.has_own_pages(body), delay_s) for body in bodies]
+    def segments(self, head: Payload, payload: Payload, delay_s: float) -> list[_sender.Segment]:
+        """Those of one frame. They copy nothing, so the payload may still change."""
+        bodies = [head, *[payload[at : at + MAX_BODY_BYTES] for at in range(0, len(payload), MAX_BODY_BYTES)]]
+        segments, gate = self._segments_of(bodies, delay_s), gates.gate_of(payload)
+        return segments if gate is None else [(*segment, gate) for segment in segments]
+
+    def send(self, message: Message, payload: Payload = b"", offset: int = frames.INLINE) -> None:
+        if gates.gate_of(payload) is None:
+            super().send(message, payload, offset)
+        else:
+            self.traffic.messages_out += 1
+            self._gated.append((frames.head(message, len(payload)), payload))
+
+    def drain(self, delay_s: float = 0.0) -> None:
+        delay_s = delay_s if self._use is Use.BULK else 0.0
+        super().drain(delay_s)
+        while self._gated and self.proven:
+            _sender.push(self.segments(*self._gated.pop(0), delay_s))
 
     def hasten(self) -> None:
         """Ends the delay of what has been sent."""
@@ -58,6 +80,7 @@ class Channel(Connection):
         if self.proven:
             bulk.retire(_sender.unconfirmed(self.queue))
             _sender.close(self.queue)
+        self._gated.clear()
         super().close()
 
     def buffer_updated(self, nbytes: int) -> None:
@@ -80,7 +103,13 @@ class Channel(Connection):
         return _EarlyBytes(0)
 
     def _write(self, bodies: list[Payload], delay_s: float) -> None:
-        _sender.push(self.segments(bodies, delay_s if self._use is Use.BULK else 0.0))
+        while self._unsent:  # A gate may open between two pushes, so each has to end with a whole frame.
+            bodies += take_bodies(self._unsent)
+        _sender.push(self._segments_of(bodies, delay_s))
+
+    def _segments_of(self, bodies: Sequence[Payload], delay_s: float) -> list[_sender.Segment]:
+        is_bulk = self._use is Use.BULK
+        return [(self.queue, b"", body, is_bulk and bulk.has_own_pages(body), delay_s) for body in bodies]
 
     def _deliver(self, message: Message, payload: Payload) -> None:
         """The thread hands several messages over at once, so an error in one must not drop the others."""

@@ -27,6 +27,7 @@ typedef struct Item {
     struct Item *next;
     struct Queue *queue; /* Its destination, while it is part of a prepared step. */
     Py_buffer body;      /* If that has no object, its bytes are `own`. */
+    Py_buffer gate;      /* If it has one, it joins its queue only once that byte is set. See stream/gates.py. */
     int64_t due_ns;      /* The earliest time at which it may be written. */
     uint64_t number;     /* In a channel: how many bodies come before it, and how many bytes those have. */
     uint64_t offset;

@@ -107,7 +107,7 @@ static void take_launched(void) {
         item->next = in_order;
         in_order = item;
     }
-    append_launched(in_order);
+    pass_gates(in_order);
 }
 
 /* Lets go of the mutex, and only then wakes those who have work. */
@@ -290,7 +290,7 @@ static void after_fork_in_child(void) {
     news_fd = -1;
     alarm_ns = NEVER;
     active = NULL;
-    launched = NULL;
+    launched = held = NULL;
     while (with_news) forget_news(with_news);
     disown_sockets();
     pthread_mutex_unlock(&mutex);
@@ -313,6 +313,7 @@ static void release_items(Item *item) {
     for (Item *next; item; item = next) {
         next = item->next;
         PyBuffer_Release(&item->body);
+        PyBuffer_Release(&item->gate);
         free(item);
     }
 }
@@ -343,6 +344,7 @@ static void end(Queue *queue, bool abandoned) {
     lock();
     PyObject *terms = end_rest(queue->channel);
     queue->closed = true;
+    pass_gates(NULL);
     queue->abandoned = abandoned;
     queue->is_awaited = queue->writing;
     nudge_due |= queue->active;
@@ -368,6 +370,11 @@ static void abandon(PyObject *capsule) {
 static PyObject *start(PyObject *Py_UNUSED(module), PyObject *Py_UNUSED(nothing)) {
     if (news_fd < 0 && (errno = start_thread())) return PyErr_SetFromErrno(PyExc_OSError);
     return PyLong_FromLong(news_fd);
+}
+
+static PyObject *gate_keeper(PyObject *Py_UNUSED(module), PyObject *Py_UNUSED(nothing)) {
+    if (news_fd < 0 && (errno = start_thread())) return PyErr_SetFromErrno(PyExc_OSError);
+    return PyLong_FromLong(wakers[NUDGE]);
 }
 
 static PyObject *release(PyObject *Py_UNUSED(module), PyObject *capsule) {
@@ -449,7 +456,7 @@ static PyObject *forks(PyObject *Py_UNUSED(module), PyObject *Py_UNUSED(nothing)
     return PyLong_FromUnsignedLong(count);
 }
 
-/* Makes the items of a list of (queue, header, body, is_borrowed, delay_s), the last first.
+/* Makes the items of a list of (queue, header, body, is_borrowed, delay_s, and perhaps a gate), the last first.
  *
  * Returns false with a Python error set. Only a queue that is no channel needs the header.
  */
@@ -464,8 +471,8 @@ static bool make_items(PyObject *segments, int64_t from_ns, Item **items) {
         Py_ssize_t header_bytes;
         int borrowed;
         double delay_s;
-        if (!PyArg_ParseTuple(PyList_GetItem(segments, i), "O&y#y*pd", as_queue, &item->queue, &header,
-                              &header_bytes, &item->body, &borrowed, &delay_s))
+        if (!PyArg_ParseTuple(PyList_GetItem(segments, i), "O&y#y*pd|y*", as_queue, &item->queue, &header,
+                              &header_bytes, &item->body, &borrowed, &delay_s, &item->gate))
             return release_items(*items), false;
         if (header_bytes != (item->queue->channel ? 0 : (Py_ssize_t)sizeof(Header)) || item->body.len > MAX_BODY_BYTES)
             return release_items(*items), PyErr_SetString(PyExc_ValueError, "this is no segment"), false;
@@ -483,7 +490,8 @@ static PyObject *push(PyObject *Py_UNUSED(module), PyObject *segments) {
     Queue *queue = items->queue;
     for (Item *next; items; items = next) next = items->next, items->next = in_order, in_order = items;
     lock();
-    for (Item *next; in_order; in_order = next) next = in_order->next, append(queue, in_order);
+    if (in_order->gate.buf) pass_gates(in_order);
+    else for (Item *next; in_order; in_order = next) next = in_order->next, append(queue, in_order);
     /* A message leaves at once, so that it is not lost if the link is closed next, and wakes no second thread. */
     while (queue->channel && queue->fd >= 0 && has_work(queue) && !queue->active &&
            queue->unwritten->body.len <= COPIED_BYTES && write_some(queue, true)) {}
@@ -660,6 +668,7 @@ static PyMethodDef methods[] = {
     {"rest", rest, METH_VARARGS, NULL},         {"wake", wake, METH_O, NULL},
     {"due", due, METH_O, NULL},                 {"prepare", prepare, METH_VARARGS, NULL},
     {"launch", launch, METH_O, NULL},           {"withdraw", withdraw, METH_O, NULL},
+    {"gate_keeper", gate_keeper, METH_NOARGS, NULL},
     {NULL},
 };
 

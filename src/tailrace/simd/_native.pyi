@@ -1,4 +1,4 @@
-from typing import Any, TypeAlias
+from typing import Any, NewType, TypeAlias
 
 from numpy.typing import NDArray
 
@@ -8,12 +8,6 @@ def complete(kind: str, plan: NDArray[Any], /) -> None:
 def run(kernel: int, arrays: tuple[NDArray[Any], ...], /) -> int:
     """Run the kernel at this address from its beginning to its end, without the GIL, and return its flags."""
 
-def run_all(calls: tuple[tuple[int, tuple[memoryview, ...]], ...], /) -> None:
-    """Run several kernels, each with the memory from its arrays' first elements on.
-
-    It takes the GIL back only once, since a busy solver makes it wait each time.
-    """
-
 def instruction(function: str, dtype: str, /) -> int:
     """The address of one of the loops of `instructions.h`, or 0 if there is none."""
 
@@ -22,10 +16,11 @@ _Reduction: TypeAlias = tuple[Any, ...]
 
 Without levels, no summary is made.
 """
+_Parts: TypeAlias = list[tuple[NDArray[Any], int, int, _Reduction | None, *tuple[bool, ...]]]
 
 def gather(
     piece: memoryview,
-    parts: list[tuple[NDArray[Any], int, int, _Reduction | None, *tuple[bool, ...]]],
+    parts: _Parts,
     hold_gil: bool,
     shifts: bytes = ...,
     aside: memoryview = ...,
@@ -40,6 +35,30 @@ def gather(
     Any array may be an outline, given the `Shifts` of `outlines.h`.
     Unlike NumPy it can keep the GIL, which another thread could otherwise take and hold for 5 ms.
     """
+
+Task = NewType("Task", object)
+_Call: TypeAlias = tuple[int, tuple[memoryview, ...], object]
+"""A kernel's address, the memory from each of its arrays' first elements on, and what keeps it alive."""
+
+def new_task(
+    priority: int, piece: memoryview, parts: _Parts, calls: tuple[_Call, ...], gate: bytearray, /
+) -> Task:
+    """Work for later: to `gather` the parts, run the kernels and then open the gate. See tasks.h.
+
+    A task is done once at most. It is given up when nothing refers to it any more.
+    """
+
+def run_task(task: Task, /) -> None:
+    """Do it in this thread, without the GIL."""
+
+def start_thread(gate_keeper: int, /) -> int:
+    """Start the thread for tasks if need be. Return a descriptor that is readable when `reap` has work."""
+
+def start_tasks(tasks: tuple[Task, ...], delay_s: float, /) -> None:
+    """Give them to that thread, if there is one. An idle thread wakes after the delay. It takes no lock."""
+
+def reap() -> None:
+    """Let go of the arrays of the tasks that the thread has ended."""
 
 def unpack(
     part: memoryview, codes: NDArray[Any], wanted: NDArray[Any], out: NDArray[Any], is_single: bool, /

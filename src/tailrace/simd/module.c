@@ -161,52 +161,6 @@ static PyObject *run(PyObject *module, PyObject *args) {
     return result;
 }
 
-/* Notes where a kernel's arrays begin, and returns the kernel. Returns NULL with an error set if they do not fit it. */
-static const Kernel *read_call(PyObject *call, char **firsts) {
-    PyObject *arrays;
-    unsigned long long address;
-    if (!PyArg_Parse(call, "(KO!)", &address, &PyTuple_Type, &arrays))
-        return NULL;
-    const Kernel *kernel = (const Kernel *)(uintptr_t)address;
-    if (PyTuple_Size(arrays) != kernel->arrays)
-        return PyErr_Format(PyExc_ValueError, "this kernel takes %d arrays", (int)kernel->arrays), NULL;
-    for (Py_ssize_t n = 0; n < kernel->arrays; n++) {
-        Py_buffer view;
-        if (PyObject_GetBuffer(PyTuple_GetItem(arrays, n), &view, PyBUF_STRIDED_RO))
-            return NULL;
-        firsts[n] = view.buf;
-        PyBuffer_Release(&view); /* The tuples keep the array alive. */
-    }
-    return kernel;
-}
-
-static PyObject *run_all(PyObject *module, PyObject *args) {
-    PyObject *calls;
-    if (!PyArg_ParseTuple(args, "O!", &PyTuple_Type, &calls))
-        return NULL;
-    Py_ssize_t count = PyTuple_Size(calls), known = 0;
-    struct {
-        const Kernel *kernel;
-        char *firsts[WALK_ARRAYS];
-    } *runs = PyMem_Malloc(count * sizeof *runs);
-    int64_t state_bytes = 1;
-    for (; runs && known < count && (runs[known].kernel = read_call(PyTuple_GetItem(calls, known), runs[known].firsts)); known++)
-        state_bytes = Py_MAX(state_bytes, runs[known].kernel->state_bytes);
-    void *state = runs && known == count ? malloc(state_bytes) : NULL;
-    if (state) {
-        Py_BEGIN_ALLOW_THREADS
-        for (Py_ssize_t n = 0; n < count; n++) {
-            runs[n].kernel->begin(runs[n].kernel, state, runs[n].firsts);
-            runs[n].kernel->finish(runs[n].kernel, state);
-        }
-        Py_END_ALLOW_THREADS
-    } else if (!PyErr_Occurred())
-        PyErr_NoMemory();
-    free(state);
-    PyMem_Free(runs);
-    return PyErr_Occurred() ? NULL : Py_NewRef(Py_None);
-}
-
 static PyObject *instruction(PyObject *module, PyObject *args) {
     const char *function, *dtype;
     if (!PyArg_ParseTuple(args, "ss", &function, &dtype))
@@ -245,52 +199,76 @@ static int read_reduction(PyObject *reduction, Move *move) {
     return levels_bytes == sizeof survey->levels && item_bytes == real && narrow > 2 && move->source.len;
 }
 
-static PyObject *gather(PyObject *module, PyObject *args) {
-    PyObject *parts, *array, *reduction;
-    Py_buffer piece, aside = {0};
-    int holds_gil;
-    Shifts shifts = {0};
-    if (!PyArg_ParseTuple(args, "w*O!p|y#w*", &piece, &PyList_Type, &parts, &holds_gil, &shifts.bytes, &shifts.size_bytes,
-                          &aside))
-        return NULL;
-    Py_ssize_t count = PyList_Size(parts), held = 0;
-    Move *moves = PyMem_Malloc(count * (sizeof(Move) + sizeof(Move *)));
-    if (!moves)
-        PyErr_NoMemory();
-    for (Move *move = moves; held < count && !PyErr_Occurred(); move++) {
+/* The work of one `gather`, and the buffers that it holds. */
+typedef struct {
+    Py_buffer piece, aside;
+    Move *moves;
+    Py_ssize_t count;
+} Gathering;
+
+/* Returns whether the parts fit, and otherwise sets an error. Either way `end_gathering` has to follow. */
+static int read_gathering(Gathering *work, PyObject *parts, Shifts shifts) {
+    PyObject *array, *reduction;
+    Py_ssize_t count = PyList_Size(parts);
+    if (!(work->moves = PyMem_Malloc(count * (sizeof(Move) + sizeof(Move *)))))
+        return PyErr_NoMemory(), 0;
+    for (Move *move = work->moves; work->count < count; move++) {
         int is_aside = 0;
         move->is_fortran = OWN_ORDER;
-        if (!PyArg_ParseTuple(PyList_GetItem(parts, held), "OnnO|pp", &array, &move->gap, &move->offset, &reduction,
+        if (!PyArg_ParseTuple(PyList_GetItem(parts, work->count), "OnnO|pp", &array, &move->gap, &move->offset, &reduction,
                               &move->is_fortran, &is_aside) ||
             PyObject_GetBuffer(array, &move->source, PyBUF_STRIDES))
-            break;
-        held++;
-        const Py_buffer *room = is_aside ? &aside : &piece;
+            return 0;
+        work->count++;
+        const Py_buffer *room = is_aside ? &work->aside : &work->piece;
         move->piece = room->buf;
         if (!read_reduction(reduction, move))
-            PyErr_SetString(PyExc_ValueError, "only float32 or float64 values can be narrowed or surveyed");
-        else if (move->gap < 0 || move->gap > move->offset || move->offset > room->len - part_bytes(move))
-            PyErr_SetString(PyExc_ValueError, "the array does not fit in the piece");
-        else
-            find_array(&move->source.buf, shifts);
+            return PyErr_SetString(PyExc_ValueError, "only float32 or float64 values can be narrowed or surveyed"), 0;
+        if (move->gap < 0 || move->gap > move->offset || move->offset > room->len - part_bytes(move))
+            return PyErr_SetString(PyExc_ValueError, "the array does not fit in the piece"), 0;
+        if (!find_array(&move->source.buf, shifts))
+            return 0;
     }
-    PyObject *orders = PyErr_Occurred() ? NULL : PyList_New(count);
+    return 1;
+}
+
+/* It needs no GIL. */
+static void do_gathering(const Gathering *work) {
+    gather_moves(loops, work->moves, (Move **)(work->moves + work->count), work->count);
+}
+
+static void end_gathering(Gathering *work) {
+    for (Move *move = work->moves; work->count; move++, work->count--) {
+        PyBuffer_Release(&move->source);
+        PyMem_Free(move->survey);
+        PyMem_Free(move->packing);
+    }
+    PyMem_Free(work->moves);
+    work->moves = NULL;
+    PyBuffer_Release(&work->piece);
+    PyBuffer_Release(&work->aside);
+}
+
+#include "tasks.h"
+
+static PyObject *gather(PyObject *module, PyObject *args) {
+    PyObject *parts;
+    Gathering work = {0};
+    int holds_gil;
+    Shifts shifts = {0};
+    if (!PyArg_ParseTuple(args, "w*O!p|y#w*", &work.piece, &PyList_Type, &parts, &holds_gil, &shifts.bytes,
+                          &shifts.size_bytes, &work.aside))
+        return NULL;
+    PyObject *orders = read_gathering(&work, parts, shifts) ? PyList_New(work.count) : NULL;
     if (orders) {
         PyThreadState *thread = holds_gil ? NULL : PyEval_SaveThread();
-        gather_moves(loops, moves, (Move **)(moves + count), count);
+        do_gathering(&work);
         if (thread)
             PyEval_RestoreThread(thread);
+        for (Py_ssize_t n = 0; n < work.count; n++)
+            PyList_SetItem(orders, n, PyBool_FromLong(work.moves[n].is_fortran));
     }
-    while (held--) {
-        if (orders)
-            PyList_SetItem(orders, held, PyBool_FromLong(moves[held].is_fortran));
-        PyBuffer_Release(&moves[held].source);
-        PyMem_Free(moves[held].survey);
-        PyMem_Free(moves[held].packing);
-    }
-    PyMem_Free(moves);
-    PyBuffer_Release(&piece);
-    PyBuffer_Release(&aside);
+    end_gathering(&work);
     return orders;
 }
 
@@ -534,7 +512,11 @@ static PyObject *limit_lanes(PyObject *module, PyObject *args) {
 static PyMethodDef methods[] = {
     {"complete", complete, METH_VARARGS, NULL},
     {"run", run, METH_VARARGS, NULL},
-    {"run_all", run_all, METH_VARARGS, NULL},
+    {"new_task", new_task, METH_VARARGS, NULL},
+    {"run_task", run_task, METH_O, NULL},
+    {"start_thread", start_thread, METH_VARARGS, NULL},
+    {"start_tasks", start_tasks, METH_VARARGS, NULL},
+    {"reap", reap, METH_NOARGS, NULL},
     {"instruction", instruction, METH_VARARGS, NULL},
     {"gather", gather, METH_VARARGS, NULL},
     {"unpack", unpack, METH_VARARGS, NULL},
@@ -554,5 +536,6 @@ static struct PyModuleDef definition = {PyModuleDef_HEAD_INIT, "_native", NULL, 
 PyMODINIT_FUNC PyInit__native(void) {
     choose_loops(LONG_MAX);
     draw_signs();
+    pthread_atfork(NULL, NULL, forget_tasks_in_child);
     return PyModule_Create(&definition);
 }

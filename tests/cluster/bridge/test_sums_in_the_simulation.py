@@ -1,18 +1,16 @@
 """A job with sums changes nothing about the simulation's process."""
 
-import ctypes
 import subprocess
 import sys
-import threading
-from itertools import islice, pairwise
+from collections import OrderedDict
+from concurrent.futures import ThreadPoolExecutor
+from itertools import islice
 
 import numpy as np
 import pytest
 
 import tailrace
-from tailrace.bridge.arrays.cutting import Cut
-from tailrace.bridge.state_machine import Rank
-from tailrace.bridge.timing import StarvationDetector
+from tailrace.simd import _native
 from tests.system import PATIENCE_S, eventually
 
 RANK = """
@@ -55,62 +53,107 @@ def test_a_rank_sums_without_mapping_any_code(cluster, client):
         assert result.value == pytest.approx(np.full(64, 31.5 * step))
 
 
-def test_the_rank_votes_between_the_sums_of_a_burst_and_close_awaits_them_all(cluster, client, monkeypatch):
-    events, add_sums, advance = [], Cut.add_sums, Rank.advance
-    has_put = threading.Event()
+BLOCK = tailrace.Block((64, 1 << 13), (0, 0), (64, 1 << 13), "float64")
 
-    def summing(*given):
-        assert has_put.wait(PATIENCE_S)
-        events.append("sum")
-        return add_sums(*given)
 
-    monkeypatch.setattr(Cut, "add_sums", summing)
-    monkeypatch.setattr(Rank, "advance", lambda *given: events.append("vote") or advance(*given))
-    block = tailrace.Block((64, 1 << 15), (0, 0), (64, 1 << 15), "float64")
-    with tailrace.Bridge(cluster.address, rank=0, size=1, arrays={"x": block}) as bridge:
+@pytest.fixture
+def withheld(monkeypatch):
+    """It gets the tasks of the lowest priority, in place of the thread. Only a plain dict would bypass it."""
+    tasks, start_tasks = [], _native.start_tasks
+
+    def start_all_but_the_last(given, delay_s):
+        tasks.append(given[-1])
+        start_tasks(given[:-1], delay_s)
+
+    monkeypatch.setattr(_native, "start_tasks", start_all_but_the_last)
+    return lambda: (monkeypatch.undo(), start_tasks(tuple(tasks), 0))
+
+
+def values_of(job, name, count):
+    return [result.value for result in islice(job.results(name, start=0, timeout=PATIENCE_S), count)]
+
+
+@pytest.mark.parametrize(
+    "higher",
+    [
+        pytest.param(lambda x: tailrace.alert(x, above=9)["peak"], id="an alert"),
+        pytest.param(lambda x: x.mean(axis=1)[:, 5], id="a sum"),
+        pytest.param(lambda x: x[:, 3, 5] + 0, id="an element that is cut from the sum's copy"),
+    ],
+)
+def test_a_higher_job_does_not_wait_for_a_lower_jobs_sum(cluster, client, withheld, higher):
+    with tailrace.Bridge(cluster.address, rank=0, size=1, arrays={"x": BLOCK}) as bridge:
+        x = client.array("x", timeout=PATIENCE_S)
+        urgent = client.submit({"urgent": higher(x)}, priority=1).results("urgent", timeout=PATIENCE_S)
+        lower = client.submit({"mean": x.mean(axis=(1, 2))})
+        for step in range(6):
+            assert bridge.wait_for_analysis(PATIENCE_S)
+            bridge.put(OrderedDict(x=np.full(BLOCK.shape, step + 1.0)))
+            assert next(urgent).value == step + 1
+        assert bridge.statistics().sent_bytes < 8 * np.prod(BLOCK.shape)
+        withheld()
+    assert values_of(lower, "mean", 2) == [1, 2]
+
+
+def test_close_awaits_the_sums_of_a_burst(cluster, client, withheld):
+    with tailrace.Bridge(cluster.address, rank=0, size=1, arrays={"x": BLOCK}) as bridge:
         job = client.submit({"mean": client.array("x", timeout=PATIENCE_S).mean(axis=(1, 2))})
         eventually(lambda: {0, 1} <= set(bridge._machine._schedule.admitted))
         for step in range(2):
-            bridge.put({"x": np.full(block.shape, float(step))}, wait=False)
-        has_put.set()
-    assert events.count("sum") == 2 and ("sum", "sum") not in pairwise(events)
-    assert [result.value for result in islice(job.results("mean", start=0, timeout=PATIENCE_S), 2)] == [0, 1]
+            bridge.put(OrderedDict(x=np.full(BLOCK.shape, step + 1.0)), wait=False)
+        with ThreadPoolExecutor(1) as pool:
+            closing = pool.submit(bridge.close)
+            eventually(lambda: bridge._machine.closing and not bridge._shell.postponed)
+            withheld()
+            assert (closing.result().accepted, closing.result().undelivered) == (2, [])
+    assert values_of(job, "mean", 2) == [1, 2]
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="bug 8207")
-def test_a_higher_alert_does_not_wait_for_a_lower_jobs_sum(cluster, client, monkeypatch):
-    had_tiles, add_sums = [], Cut.add_sums
+def test_a_rank_that_is_refused_a_thread_still_sums(cluster, client, monkeypatch):
+    def refuse(_):
+        raise BlockingIOError
 
-    def summing(*given):
-        had_tiles.append(bool((entry := bridge._machine.outbox.entries.get(0)) and entry.copies))
-        return add_sums(*given)
-
-    monkeypatch.setattr(Cut, "add_sums", summing)
-    block = tailrace.Block((64, 1 << 15), (0, 0), (64, 1 << 15), "float64")
-    with tailrace.Bridge(cluster.address, rank=0, size=1, arrays={"x": block}) as bridge:
-        x = client.array("x", timeout=PATIENCE_S)
-        client.submit({"hot": tailrace.alert(x, above=2)}, priority=1)
-        client.submit({"mean": x.mean(axis=(1, 2))})
-        assert bridge.wait_for_analysis(PATIENCE_S)
-        bridge.put({"x": np.ones(block.shape)}, wait=False)
-    assert had_tiles == [True]
+    monkeypatch.setattr(_native, "start_thread", refuse)
+    with tailrace.Bridge(cluster.address, rank=0, size=1, arrays={"x": BLOCK}) as bridge:
+        job = client.submit({"mean": client.array("x", timeout=PATIENCE_S).mean(axis=(1, 2))})
+        for step in range(4):
+            assert bridge.wait_for_analysis(PATIENCE_S)
+            assert bridge.put({"x": np.full(BLOCK.shape, step + 1.0)}).nbytes == 8
+    assert values_of(job, "mean", 4) == [1, 2, 3, 4]
 
 
-def test_put_lets_the_thread_sum_if_the_solver_holds_the_gil_for_less_than_a_tick(
-    cluster, client, monkeypatch
-):
-    """Each late waking counts as one for lack of the GIL, and no step is longer than a tick."""
-    monkeypatch.setattr(StarvationDetector, "_read_times", lambda _: None)
-    monkeypatch.setattr(StarvationDetector, "has_lacked_gil", False)
-    block, turns = tailrace.Block((64, 1 << 13), (0, 0), (64, 1 << 13), "float64"), []
-    field = np.ones(block.shape)
-    with tailrace.Bridge(cluster.address, rank=0, size=1, arrays={"x": block}) as bridge:
-        client.submit({"mean": client.array("x", timeout=PATIENCE_S).mean(axis=(1, 2))})
-        assert bridge.wait_for_analysis(PATIENCE_S)
-        assert bridge.put({"x": field}, wait=False).nbytes < field.nbytes
-        catch_up = bridge._shell.catch_up
-        monkeypatch.setattr(bridge._shell, "catch_up", lambda limit_s: turns.append(catch_up(limit_s)))
-        for _ in range(20):
-            ctypes.PyDLL(None).usleep(30_000)
-            bridge.put({"x": field}, wait=False)
-        assert turns
+HOLDING_RANK = """
+import ctypes, sys, time
+import numpy as np
+import tailrace
+from tailrace.bridge.timing import StarvationDetector
+
+# A rank that seems to lack the GIL does not rest, and a busy machine can make it seem so.
+StarvationDetector.was_starved, StarvationDetector.has_lacked_gil = lambda *_: False, False
+field = np.ones((64, 1 << 13))
+block = tailrace.Block(field.shape, (0, 0), field.shape, "float64")
+with tailrace.Bridge(sys.argv[1], rank=0, size=1, arrays={"x": block}) as bridge:
+    step = -1
+    while bridge._shortcut.began_at < 0:
+        field[...] = step = step + 1
+        assert bridge.wait_for_analysis(float(sys.argv[2]))
+        while step > 1 and not any(ready.step == step for ready in bridge._shortcut.steps):
+            time.sleep(0.001)
+        bridge.put({"x": field}, wait=False)
+    library = ctypes.PyDLL(None)
+    library.write(1, b"%5d" % step, 5)
+    library.getchar()
+"""
+
+
+def test_a_put_with_sums_runs_in_c_and_its_result_comes_while_the_solver_holds_the_gil(cluster, client):
+    command = [sys.executable, "-c", HOLDING_RANK, cluster.address, str(PATIENCE_S)]
+    with subprocess.Popen(command, stdin=subprocess.PIPE, stdout=subprocess.PIPE) as rank:
+        try:
+            job = client.submit({"mean": client.array("x", timeout=PATIENCE_S).mean(axis=(1, 2))})
+            steps = int(rank.stdout.read(5)) + 1
+            assert values_of(job, "mean", steps) == [*range(steps)]
+            rank.stdin.close()
+            assert rank.wait(2 * PATIENCE_S) == 0
+        finally:
+            rank.kill()

@@ -5,14 +5,16 @@ import os
 import random
 import select
 import socket
+import weakref
 from contextlib import suppress
 from time import perf_counter
 
+import numpy as np
 import pytest
 
 from tailrace.bridge import _copy
 from tailrace.net import _sender
-from tailrace.net.stream import openssl, segments
+from tailrace.net.stream import gates, openssl, segments
 from tailrace.net.stream.bulk import has_own_pages, retire
 from tailrace.net.stream.parsing import Reader
 from tailrace.net.stream.tags import LinkKeys
@@ -269,3 +271,34 @@ def test_a_prepared_step_leaves_with_what_it_holds_when_launched_and_only_during
     bulk.push(b"later")
     control.until(lambda: control.got == b"headpeak")
     bulk.until(lambda: bulk.got == b"head" + piece + b"later")
+
+
+@pytest.mark.parametrize("size_bytes", [8, 100_000])
+@pytest.mark.parametrize("is_prepared", [False, True])
+def test_a_frame_waits_for_its_gate_and_lets_later_ones_pass(size_bytes, is_prepared):
+    pair, gate, sums = Pair(), gates.new_gate(), bytearray(size_bytes)
+    frame = [(pair.queue, b"", memoryview(body), False, 0.0, gate) for body in (b"head", sums)]
+    if is_prepared:
+        rest(pair)
+        assert _sender.launch(_sender.prepare((pair.queue,), frame))
+        _sender.wake(pair.queue)
+    else:
+        _sender.push(frame)
+    pair.push(b"later")
+    pair.until(lambda: pair.got == b"later")
+    sums[-4:], gate[0] = b"last", 1
+    os.eventfd_write(_sender.gate_keeper(), 1)
+    while len(pair.got) < 9 + size_bytes:  # Unlike a turn, this takes no lock, and so looks at no gate.
+        assert select.select([pair.socket], [], [], PATIENCE_S)[0]
+        pair.worker.feed(pair.socket.recv(1 << 20))
+    assert pair.got == b"laterhead" + sums
+
+
+def test_a_closed_channel_lets_go_of_what_waits_for_a_gate():
+    pair, gate, sums = Pair(), gates.new_gate(), np.zeros(8, "uint8")
+    _sender.push([(pair.queue, b"", sums.data, False, 0.0, gate)])
+    watcher = weakref.ref(sums)
+    del sums
+    assert watcher() is not None
+    _sender.close(pair.queue)
+    assert watcher() is None

@@ -22,6 +22,7 @@ from tailrace.protocol.wire import documents, pushdown, sum_costs, tasks
 from tailrace.protocol.wire.tiles import Clause
 from tailrace.scheduler.jobs.validation import open_job
 from tailrace.scheduler.placement.demand import Claim, Demand
+from tailrace.simd import _native
 from tests.unit.harness import STATIC_STEP, _Run
 from tests.unit.protocol.test_pushdown import LAYOUTS, as_a_solver_sets_it, bits
 
@@ -320,7 +321,8 @@ def test_put_only_copies_and_the_sums_come_from_that_copy(large):
     assert not piece.any()
     for array in (*f.values(), *g.values()):
         array.fill(7)
-    cut.add_sums(orders, piece.data.cast("B"), aside)
+    (task,) = cut.sums(orders, piece.data.cast("B"), aside).tasks
+    _native.run_task(task)
     np.testing.assert_array_equal(piece, 32 * 16)
 
 

@@ -4,6 +4,8 @@
 lock: working a contract out, and touching fresh pages, which has taken 0.5 s for 11 MB on a busy machine.
 """
 
+from __future__ import annotations
+
 from collections.abc import Callable
 from dataclasses import dataclass, field
 from functools import partial
@@ -11,7 +13,16 @@ from math import ceil
 
 import numpy as np
 
-from tailrace.bridge.arrays.cutting import NOTHING_ASIDE, SLACK_SHARE, Arrays, Cut, Orders, RankContract
+from tailrace.bridge.arrays.cutting import (
+    NO_SUMS,
+    NOTHING_ASIDE,
+    SLACK_SHARE,
+    Arrays,
+    Cut,
+    Orders,
+    RankContract,
+    Sums,
+)
 from tailrace.bridge.arrays.sums import GetStatics
 from tailrace.bridge.handoff import Handoff
 from tailrace.bridge.outbox import OutboxEntry
@@ -19,6 +30,7 @@ from tailrace.bridge.particles.cutting import Copied
 from tailrace.bridge.particles.limits import PutLimits
 from tailrace.bridge.particles.memory import ParticleMemory
 from tailrace.bridge.receipt import Receipt
+from tailrace.net.stream import gates
 from tailrace.net.system import pages
 from tailrace.net.system.pool import BufferPool
 from tailrace.protocol.arrays.declaration import Block, Declaration
@@ -26,6 +38,7 @@ from tailrace.protocol.control.progress_report import NO_REVISION
 from tailrace.protocol.wire.documents import LEAST_SLOTS, buffer_slots
 from tailrace.protocol.wire.messages import TileCopy
 from tailrace.protocol.wire.tiles import ALIGN_BYTES, Clause
+from tailrace.simd import _native
 
 SPARE_SHARE, MOST_SPARE_BYTES = 1 / 64, 1 << 20
 """New buffers have this much to spare, so that they are not all replaced when a small job begins."""
@@ -59,6 +72,14 @@ class Reservation:
     """The room for the elements that its sums are made from. It returns to its pool with the reservation."""
     particles: Copied | None = None
     """They have a buffer of their own, which is taken only when `put` knows their size."""
+    _sums: Sums = NO_SUMS
+    _summed_orders: Orders | None = None
+    """The orders for which those were planned. A step may be prepared several times before it is put."""
+
+    @property
+    def tasks(self) -> tuple[_native.Task, ...]:
+        """They make the sums in the latest `tiles`. Somebody has to start them once the step is copied."""
+        return self._sums.tasks
 
     @property
     def piece(self) -> memoryview:
@@ -86,10 +107,14 @@ class Reservation:
         receipt.distinct_bytes += copied.distinct_bytes
 
     def tiles(self, orders: Orders, step: int, rank: int) -> list[tuple[TileCopy, memoryview]]:
-        """All the tiles of a step that has been copied, the most urgent first. It makes the sums."""
-        if self.cut.has_sums:
-            orders = orders | self.cut.add_sums(orders, self.piece, self.aside)
-        tiles = self.cut.tiles(orders, self.piece, step, rank)
+        """All the tiles of a step, the most urgent first. Those that its `tasks` complete have gates."""
+        if self.cut.has_sums and orders != self._summed_orders:
+            self._sums, self._summed_orders = self.cut.sums(orders, self.piece, self.aside), orders
+        made, _, gated = self._sums
+        tiles = [
+            (tile, gates.behind_gate(payload, *gated[tile.tile]) if tile.tile in gated else payload)
+            for tile, payload in self.cut.tiles(orders | made, self.piece, step, rank)
+        ]
         if self.cut.particles and self.particles:
             tiles += self.cut.particles.tiles(self.particles, step, rank)
         return sorted(tiles, key=lambda tile: tile[0].tile)

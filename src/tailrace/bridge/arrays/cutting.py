@@ -1,11 +1,13 @@
 """Cutting the contracted elements out of a rank's arrays, into one piece of one or more tiles."""
 
-from collections import Counter
+from __future__ import annotations
+
+from collections import Counter, defaultdict
 from collections.abc import Callable, Iterable, Iterator, Mapping, Sequence, Set
 from functools import partial
 from itertools import compress
 from math import prod
-from typing import Any, Literal, NamedTuple, TypeAlias
+from typing import Any, NamedTuple, TypeAlias
 
 import numpy as np
 from msgspec.structs import replace
@@ -24,6 +26,7 @@ from tailrace.bridge.arrays.devices import Wanted, WithDevices
 from tailrace.bridge.arrays.summands import CopiedBox, Summands
 from tailrace.bridge.arrays.sums import Elements, GetStatics, PlacedSum, SumKernel
 from tailrace.bridge.particles.cutting import ParticleCut
+from tailrace.net.stream import gates
 from tailrace.protocol.arrays import boxes, index_lists
 from tailrace.protocol.arrays.declaration import Block, Declaration, as_list
 from tailrace.protocol.arrays.summaries import SummarySpec, native_reduction
@@ -55,6 +58,8 @@ class _Move(NamedTuple):
     offset: int
     """It starts at `offset` in the piece, and the padding before it at `gap`."""
     reduction: tuple[Any, ...] | None
+    priority: int
+    """That of its tile."""
 
 
 class _Copy(NamedTuple):
@@ -78,6 +83,20 @@ class _Extent(NamedTuple):
     start: int
     stop: int
     moves: list[_Move]
+
+
+class Sums(NamedTuple):
+    """What is left to make of a piece once its arrays have been copied."""
+
+    orders: Orders
+    """Those of the parts that the tasks make."""
+    tasks: tuple[_native.Task, ...]
+    """One for each priority, the highest first."""
+    gates: dict[int, tuple[bytearray, _native.Task]]
+    """By the number of each tile that has such a part: its gate, and the task that opens that."""
+
+
+NO_SUMS = Sums({}, (), {})
 
 
 class Cut:
@@ -115,16 +134,18 @@ class Cut:
         counts = Counter(pipeline for tile in every_tile for pipeline in tile.readers)
         self._extents: dict[int, _Extent] = {}
         self._sums: list[PlacedSum] = []
+        priorities = defaultdict(int, {clause.pipeline: clause.priority for clause in clauses})
         for number, tile in numbered.items():
             start = self.size_bytes = self.size_bytes + -self.size_bytes % ALIGN_BYTES
-            moves = self._lay_out(tile.reads, start, declared, lists)
+            priority = max(map(priorities.__getitem__, tile.readers), default=0)
+            moves = self._lay_out(tile.reads, start, priority, declared, lists)
             own_counts = [counts[pipeline] for pipeline in tile.readers]
             self._extents[number] = _Extent(tile.readers, own_counts, start, self.size_bytes, moves)
         moves = [move for extent in self._extents.values() for move in extent.moves]
         self._kernels = make_kernels(self._sums) if self._sums else ()
         self.has_sums = bool(self._sums)
-        self.takes_views = not (self.particles or self._sums or any(read.lists for read in reads))
-        """Whether `work` is all that a step needs, and that needs only the forms of the arrays."""
+        self.takes_views = not (self.particles or any(read.lists for read in reads))
+        """Whether `work` is all that `put` does for a step, and that needs only the forms of the arrays."""
         self._copies: list[_Copy] = []
         self._derived: list[tuple[_Move, CopiedBox, str]] = []
         """The parts that are cut from a copy aside, which has this type. So `put` copies no element twice."""
@@ -141,13 +162,19 @@ class Cut:
         self._aside_at = self.size_bytes + -self.size_bytes % ALIGN_BYTES
         self.size_bytes, self.aside_bytes = self._aside_at + self.aside_bytes, 0
 
+    def room_aside(self, piece: memoryview, aside: memoryview) -> memoryview:
+        return aside if self._aside_at is None else piece[self._aside_at :]
+
     def copy(
         self, arrays: Arrays, piece: memoryview, step: int, rank: int, *, hold_gil: bool = True
     ) -> list[tuple[TileCopy, memoryview]]:
         """Fills the piece, and returns its tiles."""
         aside = memoryview(bytearray(self.aside_bytes))
         orders = self.fill(arrays, piece, hold_gil, aside)
-        return self.tiles(orders | self.add_sums(orders, piece, aside), piece, step, rank)
+        left = self.sums(orders, piece, aside)
+        for task in left.tasks:
+            _native.run_task(task)
+        return self.tiles(orders | left.orders, piece, step, rank)
 
     def fill(
         self, arrays: Arrays, piece: memoryview, hold_gil: bool, aside: memoryview = NOTHING_ASIDE
@@ -158,7 +185,7 @@ class Cut:
         the sums are made from.
         """
         parts, keys = self.work(arrays)
-        aside = aside if self._aside_at is None else piece[self._aside_at :]
+        aside = self.room_aside(piece, aside)
         return (
             dict(zip(keys, _native.gather(piece, parts, hold_gil, b"", aside), strict=True)) if parts else {}
         )
@@ -178,11 +205,10 @@ class Cut:
                 keys.append(key)
         return parts, keys
 
-    def add_sums(self, orders: Orders, piece: memoryview, aside: memoryview) -> Orders:
-        """Completes the piece once all arrays have been copied, without the GIL. Returns the new orders."""
-        aside = aside if self._aside_at is None else piece[self._aside_at :]
-        made = self._derive(orders, piece, aside)
-        orders = orders | made  # A sum of a smaller box may read one of those parts.
+    def sums(self, orders: Orders, piece: memoryview, aside: memoryview) -> Sums:
+        """Plans the rest of a piece that is copied in these orders. The copy itself may still be to come."""
+        aside, made = self.room_aside(piece, aside), Orders()
+        parts, calls = defaultdict[int, list[Any]](list), defaultdict[int, list[Any]](list)
 
         def copied(block: BlockKey, box: boxes.Box) -> Elements:
             place = self.summands.places[block, box]
@@ -190,24 +216,30 @@ class Cut:
                 (aside if place.is_aside else piece)[place.offset :], place.box, orders[place.key]
             )
 
-        calls = []
+        for move, place, dtype in self._derived:
+            is_fortran = made[move.offset] = orders[place.key]
+            whole = np.ndarray(
+                boxes.shape(place.box), dtype, aside, place.offset, None, "F" if is_fortran else "C"
+            )
+            selection: Any = (*boxes.locate(move.in_c.box, place.box), ...)
+            parts[move.priority].append((whole[selection], move.gap, move.offset, move.reduction, is_fortran))
         for kernel in self._kernels:
             call, is_fortran = kernel.call(copied, piece)
-            calls.append(call)
+            calls[kernel.placed[0].priority].append(call)
             made |= {placed.offset: is_fortran for placed in kernel.placed}
-        if calls:
-            _native.run_all(tuple(calls))
-        return made
-
-    def _derive(self, orders: Orders, piece: memoryview, aside: memoryview) -> Orders:
-        parts: list[Any] = []
-        for move, place, dtype in self._derived:
-            order: Literal["C", "F"] = "F" if orders[place.key] else "C"
-            whole = np.ndarray(boxes.shape(place.box), dtype, aside, place.offset, None, order)
-            selection: Any = (*boxes.locate(move.in_c.box, place.box), ...)
-            parts.append((whole[selection], move.gap, move.offset, move.reduction, order == "F"))
-        offsets = [move.offset for move, _, _ in self._derived]
-        return dict(zip(offsets, _native.gather(piece, parts, False), strict=True)) if parts else {}
+        gated = {}
+        for priority in sorted({*parts, *calls}, reverse=True):
+            gate = gates.new_gate()
+            gated[priority] = (
+                gate,
+                _native.new_task(priority, piece, parts[priority], tuple(calls[priority]), gate),
+            )
+        by_tile = {
+            number: gated[extent.moves[0].priority]
+            for number, extent in self._extents.items()
+            if any(move.offset in made for move in extent.moves)
+        }
+        return Sums(made, tuple([task for _, task in gated.values()]), by_tile)
 
     def _fetch(self, arrays: WithDevices, parts: list[Any], keys: list[int]) -> list[_Copy]:
         """Adds the parts that come from devices, and returns the copies that are left to the host."""
@@ -251,7 +283,7 @@ class Cut:
         return None if self.particles else found
 
     def _lay_out(
-        self, reads: list[Read], start: int, declared: Declaration, lists: index_lists.Table
+        self, reads: list[Read], start: int, priority: int, declared: Declaration, lists: index_lists.Table
     ) -> list[_Move]:
         moves: list[_Move] = []
         for key, block, read in _by_block(reads, declared):
@@ -266,14 +298,14 @@ class Cut:
             summary = read.summary if isinstance(read.summary, SummarySpec) else None
             reduction = native_reduction(block.dtype, read.narrowed, summary)
             if isinstance(read.summary, SumSpec):
-                self._sums.append(PlacedSum(read, gap, offset))
+                self._sums.append(PlacedSum(read, gap, offset, priority))
             elif selection is None and reduction is None:
                 self.whole_blocks[key] = offset
             in_c, in_f = (
                 Part(read.array, read.box, offset - start, order, read.narrowed, read.summary, read.lists)
                 for order in ("C", "F")
             )
-            moves.append(_Move(key, in_c, in_f, selection, gap, offset, reduction))
+            moves.append(_Move(key, in_c, in_f, selection, gap, offset, reduction, priority))
             self.size_bytes = offset + documents.sent_bytes(read, block.dtype)
         return moves
 

@@ -63,7 +63,7 @@ class Summands:
                 self.aside.append(CopiedBox(key, box, self.size_bytes, True))
                 self._aside_by_block.setdefault(key, []).append(self.aside[-1])
                 self.size_bytes += item_bytes * boxes.size(box)
-            held = [*held, *self._aside_by_block.get(key, ())]
+            held = [*self._aside_by_block.get(key, ()), *held]  # A part that is cut from those comes later.
             self.places |= {(key, box): found for box in own if (found := _holding(box, held))}
 
     def aside_with(self, block: BlockKey, box: Box) -> CopiedBox | None:

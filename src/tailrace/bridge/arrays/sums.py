@@ -1,6 +1,6 @@
 """The sums that a rank sends in place of elements. They have the bits that a worker would get from those.
 
-`put` only copies a sum's elements. The background thread then makes the sum from that copy, with the
+`put` only copies a sum's elements. A native thread then makes the sum from that copy, with the
 interpreter of `simd`, so that no compiler enters the simulation's process.
 """
 
@@ -35,6 +35,8 @@ class PlacedSum(NamedTuple):
     read: Read
     gap: int
     offset: int
+    priority: int
+    """That of its tile. A sum shares no pass with one of another priority."""
 
 
 class Elements(NamedTuple):
@@ -76,7 +78,7 @@ def kernels(
     groups: dict[object, list[list[_Sum]]] = defaultdict(lambda: [[]])
     for own in (_open(one, blocks, packed) for one in placed):
         pacer, can_share = own.views[own.spec.pacer(own.part)], own.program.outputs[0].kind in programs.FOLDS
-        alike = groups[(pacer, own.part, own.program.axes) if can_share else own.placed]
+        alike = groups[(pacer, own.part, own.program.axes, own.placed.priority) if can_share else own.placed]
         if alike[-1] and not _fit_one_loop([*alike[-1], own]):
             alike.append([])
         alike[-1].append(own)
@@ -103,8 +105,8 @@ class SumKernel:
 
     def call(
         self, copied: Callable[[BlockKey, Box], Elements], piece: memoryview
-    ) -> tuple[tuple[int, tuple[memoryview, ...]], bool]:
-        """Returns an entry for `_native.run_all`, and whether the sums follow Fortran's order."""
+    ) -> tuple[tuple[int, tuple[memoryview, ...], Bound], bool]:
+        """Returns a call for `_native.new_task`, and whether the sums follow Fortran's order."""
         held = [
             copied(*self.changing[view]) if view in self.changing else self._unchanging(view.source)
             for view in self._views
@@ -116,10 +118,10 @@ class SumKernel:
             elements.memory[at:] if isinstance(at, int) else at
             for elements, at in zip(held, operands, strict=True)
         ]
-        for _, gap, offset in self.placed:
+        for _, gap, offset, _ in self.placed:
             piece[gap:offset] = bytes(offset - gap)  # The buffer may have held anything before.
             arrays.append(piece[offset:])
-        return (bound.address, tuple(arrays)), is_fortran
+        return (bound.address, tuple(arrays), bound), is_fortran
 
     def _unchanging(self, source: BlockKey | PackedConstant) -> Elements:
         if isinstance(source, PackedConstant):

@@ -268,7 +268,7 @@ class RunSession:
             held = self.buffers.reserved.get(step)
             if not (held and held.claims and held.cut.size_bytes and step in schedule.admitted):
                 break
-            if step in undecided or schedule.aborted or held.cut.has_sums:
+            if step in undecided or schedule.aborted:
                 break
             routine.append((step, held))
         return routine
