@@ -113,7 +113,6 @@ This page is generated. [The README](README.md) explains it.
 | [8901](8901-marker-in-a-state-loses-its-identity.md) | `state is UNSET` is silently false | wrong |
 | [8954](8954-give-up-discards-steps-that-the-ranks-held.md) | `give-up` discards steps that only the ranks held | lost |
 | [9105](9105-rooms-for-particles-exceed-the-worker.md) | The third priority that reads particles is refused on any worker | stops |
-| [9212](9212-changing-a-pools-kept-job-drops-steps-from-running.md) | Changing a pool's kept job drops steps from running members' states | lost |
 
 ## Fixed: 1352
 
@@ -1451,6 +1450,7 @@ This page is generated. [The README](README.md) explains it.
 | [9209](9209-keep-into-the-pools-own-folder-locks-the-pool.md) | `--keep` into the pool's own folder locks the pool out | stops |
 | [9210](9210-a-left-in-adopt-takes-an-abandoned-state.md) | An `--adopt` that stays in the script takes an abandoned run's state | wrong |
 | [9211](9211-a-spent-adopt-gets-the-recipe-refused.md) | A spent `adopt` gets a recipe refused on a new cluster | stops |
+| [9212](9212-changing-a-pools-kept-job-drops-steps-from-running.md) | Changing a pool's kept job drops steps from running members' states | lost |
 | [9213](9213-a-cancel-in-one-member-is-undone-and-its.md) | A cancel in one member is undone, and its results leave the table | wrong |
 | [9214](9214-the-way-back-from-a-blow-up-hides-good-rows.md) | The unattended way back from a blow-up hides good rows | lost |
 | [9215](9215-an-unmounted-directory-passes-for-an-empty-one.md) | A directory that the workers have not mounted passes for an empty one | lost |

@@ -18,12 +18,13 @@ from tailrace.cli.text import log_as
 from tailrace.client import Client
 from tailrace.client.recipes.job import RecipeJob
 from tailrace.errors import ClusterError
-from tailrace.net import contact
+from tailrace.net import contact, loops
 from tailrace.net.system.sigterm import Sigterm
 from tailrace.pool.folder import PoolFolder, PoolJob
 from tailrace.pool.seating import PoolMachine
 from tailrace.protocol import paths
 from tailrace.protocol.control.placement import Member
+from tailrace.protocol.wire.messages import Cancel, Reply
 from tailrace.recording import manifest
 from tailrace.recording.members import MemberRecordings
 from tailrace.scheduler.process import stand_in_for
@@ -91,11 +92,13 @@ def run_job(pool: Path, contact_file: Path, member: str, job: PoolJob, saved: st
 
 
 def cancel_job(contact_file: Path, job: PoolJob, member: str) -> None:
-    """A cancel drops a job's states, so a kept one's are saved first, for the job that may take its place."""
+    """A cancel drops a job's states. So a kept one is halted and saved first, for the job that may follow."""
     assert job.keep
     with Client(contact_file) as client:
         own = client.job(job.name)
         assert isinstance(own, RecipeJob)
+        halt = Cancel(own.id, keeps_states=True)
+        loops.call(client.directory.ask(halt, Reply, patience_s=client.directory.timeout_s))
         try:
             own.save(MemberRecordings(job.keep).recording(member) / manifest.STATES, job.states_bytes)
         finally:

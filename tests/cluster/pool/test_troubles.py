@@ -5,6 +5,7 @@ import shutil
 import stat
 import subprocess
 import sys
+import time
 from contextlib import ExitStack, contextmanager
 from pathlib import Path
 
@@ -21,7 +22,7 @@ from tests.cluster.batch_jobs import RECIPE, bridge_at, put
 from tests.cluster.commands import Command, run
 from tests.cluster.pool.test_pool import await_end, latest, simulate, states, sums, totals
 from tests.promises.harness.processes import paused
-from tests.system import eventually
+from tests.system import PATIENCE_S, eventually
 
 
 @pytest.fixture
@@ -250,6 +251,34 @@ def test_a_job_that_is_changed_goes_on_from_its_state_at_the_cancel(pool, tmp_pa
     await_end(pool, "a")
     last = tailrace.open_results(tmp_path, simulation="a")["sum"].dropna("step", subset=["value"])
     assert last.value.values[-1] == last.step.values.sum()
+
+
+@pytest.mark.parametrize("redistributes", [False, True])
+def test_no_step_is_analysed_behind_the_last_save_of_a_job_that_is_changed(pool, tmp_path, redistributes):
+    """The member puts as fast as it can, so steps are on their way whenever the save begins."""
+    pool.submit(totals, "flux", keep=tmp_path)
+    with bridge_at(pool.address, 0, simulation="a") as bridge:
+
+        def put_steps(count):
+            for _ in range(count):
+                assert bridge.wait_for_analysis(PATIENCE_S)
+                bridge.put({"u": np.ones(2)}).wait(PATIENCE_S)
+            if redistributes:
+                bridge.redistribute({"u": tailrace.Block((2,), (0,), (2,), "float64")})
+
+        put_steps(10)
+        old = (client := pool.client("a")).job("flux")
+        pool.cancel("flux")
+        pool.submit(totals, "flux", keep=tmp_path)
+        deadline = time.monotonic() + PATIENCE_S
+        while client.job("flux").id == old.id:
+            assert time.monotonic() < deadline
+            put_steps(4)
+        put_steps(10)
+    await_end(pool, "a")
+    rows = tailrace.open_results(tmp_path, simulation="a")["sum"]
+    sums = rows.value.values[rows.status.values == "ok"]
+    assert len(sums) > 10 and sums.tolist() == list(range(1, len(sums) + 1))
 
 
 def test_a_job_that_is_cancelled_in_one_member_stays_so_and_keeps_its_results(pool):

@@ -92,6 +92,23 @@ def test_cancelling_a_dicts_replacement_before_it_starts_ends_the_old_dict_too()
     assert story.world.run(5, lambda: [job.name for job in story.placement.running()] == ["edge"])
 
 
+@pytest.mark.parametrize("moment", ["within a leg", "as a leg opens"])
+def test_a_halted_recipe_gets_no_further_step_and_keeps_its_last_states_for_a_save(tmp_path, moment):
+    story = started(has_alert=True)
+    story.world.run(2)
+    if moment == "as a leg opens":
+        open_next_leg(story)
+    assert not refusal_of(story, ask(story, m.Cancel(story.serving, keeps_states=True)))
+    for _ in range(2):
+        put(story, 3)
+        open_next_leg(story)
+    save = saving.save(SimulatedDirectory(story.cluster), story.serving, "edge", tmp_path, None)
+    assert max(state.state_version for state in asyncio.run(save).snapshots if state.analysis == "total") == 2
+    assert {job.name for job in story.placement.running()} == {"alert"}
+    assert not refusal_of(story, ask(story, m.Cancel(story.serving)))
+    assert not story.placement.snapshots()
+
+
 def refusal_between_programs(story, rival):
     """A dict comes while the recipe is compiled for a new leg."""
     story.world.compile_s[story.serving] = 8

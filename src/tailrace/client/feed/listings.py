@@ -109,7 +109,7 @@ class Listing:
     @property
     def was_stopped(self) -> bool:
         """Whether it was cancelled or replaced. A job that is one program says so itself."""
-        return self._version.ending in ("cancelled", "replaced") and not self.is_one_program
+        return self._version.is_stopped and not self.is_one_program
 
     @property
     def has_had_run(self) -> bool:

@@ -170,6 +170,8 @@ class JobVersion(Struct, frozen=True):
     The next batch job may name another directory, file or option. So only the ranks of its `launch` wake it,
     or its recorder, or a submit that repeats it.
     """
+    is_halted: bool = False
+    """It is about to be cancelled, and gets no further step. Its states stay until then, for a last save."""
 
     @property
     def document(self) -> str:
@@ -180,6 +182,11 @@ class JobVersion(Struct, frozen=True):
     def is_one_program(self) -> bool:
         """Whether it is a dict whose ranks have not redistributed."""
         return self.is_dict and self.transcript is None
+
+    @property
+    def is_stopped(self) -> bool:
+        """Whether somebody has put an end to its steps."""
+        return self.is_halted or self.ending in ("cancelled", "replaced")
 
     @property
     def may_grow(self) -> bool:
@@ -314,7 +321,8 @@ class JobRecord(Struct, frozen=True):
             is_mid_run = proposed.joined.is_same_run(leg) or serving.goes_on_in(leg)
             has_program = any(span.job for version in self.living[1:] if (span := version.span_in(leg)))
             due = [serving, proposed] if is_mid_run and not has_program else due
-        return [version for version in due if not version.is_dormant and _lacks_program(version, leg)]
+        due = [version for version in due if not (version.is_dormant or version.is_halted)]
+        return [version for version in due if _lacks_program(version, leg)]
 
     def awaits(self, version: JobVersion, leg: Leg) -> bool:
         return any(other.id == version.id for other in self.awaiting(leg))

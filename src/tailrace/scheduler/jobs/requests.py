@@ -183,9 +183,13 @@ class RequestHandler:
 
     def _cancel(self, request: m.Cancel) -> m.Reply | None:
         registry = self._registry
-        job_id = self._supervisor.cancel(request.job)
+        job_id = self._supervisor.cancel(request.job, request.keeps_states)
         if (version := registry.table.versions.get(request.job)) and self.revision < version.revision:
             return None
+        if version and request.keeps_states:  # A save follows, which must find every program's last states.
+            is_cancelling = any(job.state == "cancelling" for job in registry.table.programs(version.name))
+            if is_cancelling or self.revision < registry.table.records[version.name].revision:
+                return None
         job, run = registry.jobs.get(job_id), registry.run
         progress = self._progress_since(job) if job else None
         if job and not (job.is_over and progress):

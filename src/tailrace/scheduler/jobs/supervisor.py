@@ -180,7 +180,7 @@ class Supervisor:
             self._table.add_version(replace(version, restored_in=epoch, is_dormant=bool(version.saved)))
             self._table.put_history(version, record.history(version))
 
-    def cancel(self, job_id: int) -> int:
+    def cancel(self, job_id: int, keeps_states: bool = False) -> int:
         """Cancels a version or one program. Returns the program whose end the analyst should wait for.
 
         The latest version stands for the whole job, so those that it was to replace end with it.
@@ -195,7 +195,9 @@ class Supervisor:
                 present = registry.running(version.name) if not version.is_dict else []
                 programs = [*earlier, *programs, *(job.id for job in present)]
                 self._promote(version)
-            if not version.ending:
+            if keeps_states:
+                self._table.put_version(replace(version, is_halted=True))
+            elif not version.ending:
                 self._table.end_version(job_id, "cancelled" if record.is_latest(version) else "replaced")
         for program in programs:
             registry.cancel(program)

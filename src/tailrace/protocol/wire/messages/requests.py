@@ -73,6 +73,8 @@ class Submit(Message):
 
 class Cancel(Message):
     job: int
+    keeps_states: bool = False
+    """Only halts a recipe, so that its last states can be saved before it is cancelled."""
 
 
 class Hold(Message):

@@ -48,12 +48,11 @@ def _present(
     if program and _is_void(registry, record, version, program):
         span, program = replace(span, job=0), None
     span = replace(span, left_out=_left_out(registry, version, span, program) if program else ())
-    is_stopped = version.ending in ("replaced", "cancelled")
-    if span.is_closed and is_stopped:
+    if span.is_closed and version.is_stopped:
         return span
     if run_state.has_ended:
         span = replace(span, end=run_state.end, ending=None if is_leg_end else run_state.schedule.aborted)
-    elif is_stopped and (program is None or program.is_over):
+    elif version.is_stopped and (program is None or program.is_over):
         span = replace(span, end=run_state.schedule.reached, ending=NO_REASON)
     else:
         return span
@@ -62,7 +61,7 @@ def _present(
         owes_nothing = version.joined == run.id or _is_served_for(record, version, run.id)
         first = registry.first_owed(end) if run.is_sequel else min(span.first, end)
         return replace(span, first=end if owes_nothing else first, end=end)
-    end = min(span.end, max(map(run_state.end_of, program.pipelines))) if is_stopped else span.end
+    end = min(span.end, max(map(run_state.end_of, program.pipelines))) if version.is_stopped else span.end
     first = max(run.first_step, min(run_state.first_of(pipeline) or 0 for pipeline in program.pipelines))
     ran_from = tuple(
         (name, step)
