@@ -475,7 +475,9 @@ class _StoreShell(Shell[Store]):
             to.send(message, payload)
 
     def drain(self, link: Link, to: Connection) -> None:
-        if (executor := self._executors.get(link)) and self.machine.pipelines.is_engine(link):
+        """While the pump is busy it has the other core, and the store's own is the first to be free."""
+        executor = self._executors.get(link)
+        if executor and not self.pump.is_busy and self.machine.pipelines.is_engine(link):
             executor.wake_elsewhere(to.drain)
         else:
             to.drain()

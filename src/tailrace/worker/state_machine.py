@@ -303,7 +303,11 @@ class Store(Machine):
                 self._tell(unreachable.primary, unreachable, b"")
 
     def publish(self) -> None:
-        """The part of `advance` that results wait for. A shell may run it first, and send its messages."""
+        """The parts of `advance` that a step waits for. A shell may run them first, and send the messages."""
+        self._publish_results()
+        self._ranks.pauses.end_if_due(self.view)
+
+    def _publish_results(self) -> None:
         self.pipelines.carry_states()
         if self._stirred and not self._needs_review and self._is_steady:
             self._has_committed |= self.pipelines.commit(sorted(self._stirred))
@@ -318,7 +322,7 @@ class Store(Machine):
             self._scheduler_link.dial_if_due(self._registration())
         self.lobby.report()
         self._takes.answer(self.view)
-        self.publish()
+        self._publish_results()
         if self._needs_review or (self._stirred and not self._is_steady):
             self._review()
         elif self._relay and (self._has_published or self._ranks.has_news or not self._relay.is_merged):
