@@ -134,10 +134,10 @@ def bind(
 
 
 def count_instructions(program: KernelProgram, dtypes: Sequence[np.dtype[Any]]) -> int:
-    """How many loops the interpreter runs over each element, given the operands' types."""
+    """How many operations the interpreter does for each element, given the operands' types."""
     if (output := program.outputs[0]).kind == "variance":
         program, dtypes = _distances(program), [*dtypes, np.dtype(output.dtype)]
-    code = bytecode.translate(program, tuple(dtypes))
+    code = bytecode.translate(program, tuple(dtypes), fuses=False)
     return len(code.instructions) + sum(1 + (np.dtype(own.dtype).kind == "c") for own in program.outputs)
 
 

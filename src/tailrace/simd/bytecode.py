@@ -31,7 +31,7 @@ class Bytecode(NamedTuple):
     constants: list[int]
     instructions: list[tuple[int, ...]]
     endings: list[tuple[int, int, int]]
-    """For each output: its reduction, and the registers of its real and its imaginary parts."""
+    """For each output: its reduction, and the registers of its real and imaginary parts, or of its two factors."""
     registers: int
 
 
@@ -41,8 +41,11 @@ class _Operation(NamedTuple):
 
 
 @lru_cache(256)
-def translate(program: KernelProgram, dtypes: tuple[Dtype, ...]) -> Bytecode:
-    """Takes the types of the operands. Raises `NoInstruction` for a program that only a worker can run."""
+def translate(program: KernelProgram, dtypes: tuple[Dtype, ...], fuses: bool = True) -> Bytecode:
+    """Takes the types of the operands. Raises `NoInstruction` for a program that only a worker can run.
+
+    If it `fuses`, a sum of products is one loop and not two.
+    """
     code = _BytecodeWriter()
     values = {n: code.operand(f"operand {n}", dtype) for n, dtype in enumerate(dtypes)}
     for slot, (function, dtype, arguments) in enumerate(program.steps, program.operands):
@@ -54,7 +57,7 @@ def translate(program: KernelProgram, dtypes: tuple[Dtype, ...]) -> Bytecode:
         term = code.term(output, values, program.steps, program.operands)
         name = "complex_sum" if term.dtype.kind == "c" else output.kind
         endings.append(_Operation(_loop(name, real_of(term.dtype).name), (term.parts[0], term.parts[-1])))
-    return _with_registers(code, endings, len(dtypes))
+    return _with_registers(code, [*map(code.with_product, endings)] if fuses else endings, len(dtypes))
 
 
 def _with_registers(code: "_BytecodeWriter", endings: Sequence[_Operation], operands: int) -> Bytecode:
@@ -97,6 +100,13 @@ class _BytecodeWriter(Code):
             return Vector(dtype, (self._do("real_part", held, name), self._do("imaginary_part", held, name)))
         is_held = dtype != BOOL and dtype.name == held  # A byte other than 0 or 1 may stand for True.
         return Vector(dtype, (name if is_held else self._do(f"from_{dtype.name}", held, name),))
+
+    def with_product(self, ending: _Operation) -> _Operation:
+        """The same ending, which multiplies too if it is the sum of a product."""
+        for (loop, factors), name in self.names.items() if ending.loop == _loop("sum", "float64") else ():
+            if name == ending.arguments[0] and loop == _loop("multiply", "float64"):
+                return _Operation(_loop("sum_of_products", "float64"), factors)
+        return ending
 
     def vector(self, dtype: Dtype) -> str:
         if dtype == np.uint64:

@@ -18,6 +18,7 @@ from tailrace.protocol.arrays.boxes import Box
 from tailrace.protocol.arrays.declaration import Block, Declaration
 from tailrace.protocol.arrays.sums import BROADCAST, Operand, PackedConstant, SumSpec
 from tailrace.protocol.control.jobs import Read
+from tailrace.protocol.wire.tiles import ALIGN_BYTES
 from tailrace.simd import programs
 from tailrace.simd.binding import Bound, OperandLayout, bind
 from tailrace.simd.programs import KernelProgram
@@ -216,4 +217,7 @@ def _in_order(
     whole = Elements(memoryview(constant.contents), tuple([(0, n, 1) for n in constant.shape]), False)
     (dtype, shape, strides), offset = _locate(view, constant.dtype, whole)
     taken = np.ndarray(shape, dtype, constant.contents, offset, strides)
-    return OperandLayout.dense(dtype, shape, order), memoryview(taken.transpose(order).tobytes())
+    room = np.empty(taken.nbytes + ALIGN_BYTES, np.uint8)  # A vector that spans two cache lines is two loads.
+    copy = room[-room.ctypes.data % ALIGN_BYTES :][: taken.nbytes]
+    copy.view(dtype)[:] = taken.transpose(order).ravel()
+    return OperandLayout.dense(dtype, shape, order), copy.data
