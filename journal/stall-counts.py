@@ -1,4 +1,4 @@
-"""Runs benchmarks.live with its arguments, in the checkout that is the current folder, and counts in each put.
+"""Runs benchmarks.live with its arguments, in the current folder's checkout, and counts in each put.
 
 It shows why the slowest rank of a step was slow: its put ran in Python, lost its core, or only copied.
 """
@@ -54,7 +54,8 @@ def describe(label, rows):
     print(
         f"{label}: stall {np.median(stall):.3f} (mean {stall.mean():.3f}, worst {stall.max():.2f}),",
         f"CPU {np.median(cpu):.3f}; of {len(rows)}: {in_python.sum():.0f} in Python,",
-        f"{np.count_nonzero(preempted)} preempted, {np.count_nonzero(slept)} slept, {faults.sum():.0f} faults",
+        f"{np.count_nonzero(preempted)} preempted, {np.count_nonzero(slept)} slept,",
+        f"{faults.sum():.0f} faults",
     )
 
 

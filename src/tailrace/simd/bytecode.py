@@ -31,7 +31,7 @@ class Bytecode(NamedTuple):
     constants: list[int]
     instructions: list[tuple[int, ...]]
     endings: list[tuple[int, int, int]]
-    """For each output: its reduction, and the registers of its real and imaginary parts, or of its two factors."""
+    """For each output: its reduction, and two registers. Those hold a complex number's parts, or factors."""
     registers: int
 
 
