@@ -3,6 +3,8 @@
 beside   a higher alert, and a lower sum of a C array times a Fortran array that takes longer than a step
 both     the same, but the higher job is a quick sum
 gil      three moments, for a solver that holds the GIL. Arguments: megabytes and the step in ms
+
+With PIN set to a core, the rank and all its threads have only that one, as under MPI.
 """
 
 import ctypes
@@ -24,6 +26,8 @@ def arrays_of(case, megabytes):
 
 
 def rank(address, case, megabytes, step_ms, steps):
+    if os.environ.get("PIN"):
+        os.sched_setaffinity(0, [int(os.environ["PIN"])])
     arrays, stalls = arrays_of(case, megabytes), []
     declared = {
         name: tailrace.Block(x.shape, (0,) * x.ndim, x.shape, "float64") for name, x in arrays.items()

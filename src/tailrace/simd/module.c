@@ -261,10 +261,15 @@ static PyObject *gather(PyObject *module, PyObject *args) {
         return NULL;
     PyObject *orders = read_gathering(&work, parts, shifts) ? PyList_New(work.count) : NULL;
     if (orders) {
-        PyThreadState *thread = holds_gil ? NULL : PyEval_SaveThread();
-        do_gathering(&work);
-        if (thread)
-            PyEval_RestoreThread(thread);
+        if (holds_gil) {
+            note_copying(true);
+            do_gathering(&work);
+            note_copying(false);
+        } else {
+            Py_BEGIN_ALLOW_THREADS
+            do_gathering(&work);
+            Py_END_ALLOW_THREADS
+        }
         for (Py_ssize_t n = 0; n < work.count; n++)
             PyList_SetItem(orders, n, PyBool_FromLong(work.moves[n].is_fortran));
     }

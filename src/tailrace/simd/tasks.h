@@ -6,6 +6,7 @@
 
 #include <errno.h>
 #include <pthread.h>
+#include <sched.h>
 #include <signal.h>
 #include <stdbool.h>
 #include <sys/eventfd.h>
@@ -14,6 +15,7 @@
 
 #define TASK_NAME "tailrace.simd._native.Task"
 #define STRETCH_ELEMENTS (1 << 15) /* The slowest sums take a third of a millisecond for so many. */
+#define GIVE_WAY_US 500 /* The thread looks again after this long, so that `put` need not wake it. */
 
 typedef struct {
     const Kernel *kernel;
@@ -38,6 +40,17 @@ typedef struct Task {
 
 static Task *started_tasks, *ended_tasks; /* Each has the latest first. Only atomic operations touch them. */
 static int task_alarm_fd = -1, task_news_fd = -1, gate_keeper_fd;
+static int copying_core = -1; /* The core on which a `put` is copying, if one is. */
+
+/* `put` calls it before and after its copy. On a core that the two share, the thread would double the stall. */
+static void note_copying(bool is_copying) {
+    if (task_news_fd >= 0) __atomic_store_n(&copying_core, is_copying ? sched_getcpu() : -1, __ATOMIC_RELAXED);
+}
+
+static bool is_in_the_way(void) {
+    int core = __atomic_load_n(&copying_core, __ATOMIC_RELAXED);
+    return core >= 0 && core == sched_getcpu();
+}
 
 /* Returns whether the stack was empty. */
 static bool push_task(Task **stack, Task *task) {
@@ -84,6 +97,8 @@ static void *work_on_tasks(void *Py_UNUSED(nothing)) {
         line_up(&line);
         if (!(task = line)) {
             eventfd_read(task_alarm_fd, &(eventfd_t){0});
+        } else if (is_in_the_way()) {
+            usleep(GIVE_WAY_US);
         } else if (__atomic_load_n(&task->is_dropped, __ATOMIC_RELAXED) || !work_on(task)) {
             line = task->next;
             push_task(&ended_tasks, task);
@@ -97,7 +112,7 @@ static void *work_on_tasks(void *Py_UNUSED(nothing)) {
 /* A child has no thread, and must not set its parent's alarm. It starts afresh if it ever sums. */
 static void forget_tasks_in_child(void) {
     close(task_alarm_fd), close(task_news_fd);
-    task_alarm_fd = task_news_fd = -1;
+    task_alarm_fd = task_news_fd = copying_core = -1;
     started_tasks = ended_tasks = NULL;
 }
 
