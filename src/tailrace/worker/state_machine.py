@@ -327,7 +327,7 @@ class Store(Machine):
             self._review()
         elif self._relay and (self._has_published or self._ranks.has_news or not self._relay.is_merged):
             if self._has_committed or self._ranks.has_news:
-                self._relay.report(self._progress(afresh=False))
+                self._relay.report(self._progress())
             self._pass_up(self._relay)
         self._has_published = self._has_committed = False
         self._ranks.pauses.end_if_due(self.view)  # It comes last, so the readers are answered first.
@@ -340,7 +340,7 @@ class Store(Machine):
         self.pipelines.commit(self.pipelines.coordinators)
         self._needs_review, self._stirred = False, set()
         if self._relay:
-            self._relay.report(self._progress(afresh=True))
+            self._relay.report(self._progress())
             self._pass_up(self._relay)
         if self._relay and (broken := self._peers.broken()):
             self._scheduler_link.tell_once(m.Broken(self.view.epoch, broken))
@@ -702,7 +702,7 @@ class Store(Machine):
         elif key.kind is not m.Kind.RESULT:
             self._ranks.replicated(key)
 
-    def _progress(self, *, afresh: bool) -> ProgressReport:
+    def _progress(self) -> ProgressReport:
         view, uploading = self.view, self.pipelines.replicate_programs()
         own = ProgressReport(
             epoch=view.epoch,
@@ -715,4 +715,4 @@ class Store(Machine):
             timings=self.timings,
             clock=self._timestamps.clock if view.me == view.placement.root else None,
         )
-        return own.merge(self._ranks.progress(afresh=afresh))
+        return own.merge(self._ranks.progress())

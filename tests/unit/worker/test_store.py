@@ -16,6 +16,7 @@ from tailrace.protocol.wire import messages as m
 from tailrace.protocol.wire import tasks
 from tailrace.protocol.wire.states import Listed
 from tailrace.worker.cluster.peers import BULK_BYTES
+from tailrace.worker.ingest import ranks
 from tailrace.worker.ingest.ranks import Ranks
 from tests.unit.machines import RANK_TIMEOUT_TICKS, RUN, DrivenStore, job, job_document, member, piece
 
@@ -441,3 +442,24 @@ def test_one_heartbeat_goes_without_a_got_that_the_rank_does_not_wait_for(store,
     store.tick(2 * TIMEOUTS.beat)
     kinds = [type(message) for message in store.take("rank1", m.Got | m.Beat)]
     assert kinds == ([m.Got, m.Beat, m.Beat] if is_waited_for else [m.Beat, m.Got, m.Beat])
+
+
+def test_the_ranks_are_counted_again_only_after_something_that_changes_the_count(store):
+    def beat():
+        for _ in range(TIMEOUTS.beat):
+            store.machine.tick({store.links[name] for name in ("rank0", "rank1", "bulk0", "bulk1", "b")})
+            store.flush()
+
+    store.follow([0], reached=1)
+    store.put(0)
+    beat()
+    with mock.patch.object(ranks, "count_votes", wraps=ranks.count_votes) as count:
+        store.hear(
+            "bulk1", m.TileCopy(m.Key(m.Kind.PIECE, 0, 1, readers=(1, 2)), [], 1, [2, 1]), payload=b"1"
+        )
+        beat()
+        assert count.call_count == 0
+        store.hear("bulk1", m.TileCopy(piece(1, 1), [], 0, [1]), payload=bytes(16))
+        beat()
+        assert count.call_count == 1
+    assert store.progress().reached == 2

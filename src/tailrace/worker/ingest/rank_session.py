@@ -203,10 +203,8 @@ def routine_offers(before: Schedule, after: Schedule, pipelines: Sequence[Pipeli
 
 
 def _count_room_votes(sessions: Mapping[int, RankSession], run_state: RunState) -> RoomVotes:
-    votes, schedule = (
-        room_votes.merged(session.room_votes for session in sessions.values()),
-        run_state.schedule,
-    )
+    with_a_say = (own for own in sessions.values() if own.status is None or own.status.room or own.end_marker)
+    votes, schedule = room_votes.merged(session.room_votes for session in with_a_say), run_state.schedule
     listed = (
         refusal
         for refusal in votes.refusals

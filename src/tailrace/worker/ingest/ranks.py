@@ -73,7 +73,8 @@ class Ranks:
         """The ranks that were heard since the last heartbeat."""
         self._beat_number = 0
         self._sizes: BlockSizes | None = None
-        self._counted = ProgressReport()
+        self._counted: ProgressReport | None = None
+        """The last count, or None after a change that it lacks and that `has_changed` does not show."""
         self._late_until = 0
         """Until this tick, ranks may complain only because this worker has left out heartbeats."""
         self._delivered = frozenset[int]()
@@ -89,6 +90,7 @@ class Ranks:
         self.pauses = Pauses(self._machine)
         self._excess = Excess(self._machine, self._replicas, view, self._have_all_offered)
         self._sessions = {rank: before.get(rank, RankSession()).in_next_epoch() for rank in view.ranks}
+        self._watch_lanes(self._bulk.values())
         for item in self._replicas.items.values():
             self.note(item.copy)
         self._delivered = self.delivered_steps()
@@ -128,8 +130,14 @@ class Ranks:
             self._machine.hangup(older)
             self.closed(older, Ending.UNKNOWN)
             self._replicas.closed(older)
+        self._watch_lanes([attach])
         if attach.lane and link == newest:
             self._machine.send(link, m.Beat())
+
+    def _watch_lanes(self, bulk: Iterable[m.Attach]) -> None:
+        for attach in bulk:
+            if session := self._sessions.get(attach.rank):
+                session.unmatched_beats.setdefault(attach.lane, 0)
 
     def receive(self, link: Link, message: Message, payload: Payload, stale: bool) -> None:
         attach = self._bulk.get(link) or self._control_links.attached[link]
@@ -221,14 +229,14 @@ class Ranks:
 
     def note(self, copy: m.ItemCopy) -> None:
         """Takes in what an item says about its rank."""
-        key, self.has_changed = copy.key, True
+        key = copy.key
+        session = None if key.pipeline else self._sessions.get(key.partition)
+        if session and type(copy) is m.TileCopy and 0 <= key.step < session.reached and not key.particle_tile:
+            return  # The step's first tile has said it all.
+        self.has_changed = True
         if isinstance(copy, m.TileCopy) and copy.excess_bytes and self._view.holders(key)[0] == self._view.me:
             self._excess.hold(key, copy.excess_bytes)
-        if (
-            key.pipeline
-            or (session := self._sessions.get(key.partition)) is None
-            or self._view.is_draining(key)
-        ):
+        if session is None or self._view.is_draining(key):
             return
         if isinstance(copy, m.EndMarkerCopy):
             session.end_marker = copy
@@ -243,6 +251,7 @@ class Ranks:
 
     def announce(self, before: Schedule) -> None:
         """Follows a new run state, given the schedule of the one before it."""
+        self._counted = None
         self._excess.follow_run_state()
         schedule, revision = self._view.run_state.schedule, self._view.placement.revision
         news_from = schedule.matters_from(before)
@@ -263,15 +272,12 @@ class Ranks:
 
         Waking a rank delays every other at its next allreduce, so the simulation should pay for that once.
         """
-        for link, attach in self._bulk.items():
-            if session := self._sessions.get(attach.rank):
-                unmatched = session.unmatched_beats
-                unmatched[attach.lane] = 0 if link in heard else unmatched.get(attach.lane, 0)
         self._excess.admit()  # Without a scheduler, commits bring no new run state.
-        heard_now = {attach.rank for link, attach in self._bulk.items() if link in heard}
-        heard_now |= {rank for rank, session in self._sessions.items() if session.link in heard}
+        heard_now = self._hear(heard)
         self._heard |= heard_now
         for rank, session in self._sessions.items():
+            if session.silent_ticks + 1 >= TIMEOUTS.failover:  # The count goes by who is silent for so long.
+                self._counted = None
             session.silent_ticks = 0 if rank in heard_now else session.silent_ticks + 1
         if (beat_number := common_ticks // TIMEOUTS.beat) != self._beat_number:
             if self._beat_number and (beat_number - self._beat_number) * TIMEOUTS.beat > TIMEOUTS.uneasy:
@@ -286,7 +292,10 @@ class Ranks:
                     self._control_links.refute(worker, alive)
         if not (self._view.is_sealed or stale):
             given_up, overdue = self._view.run_state.ranks_given_up, []
+            needs_close = given_up is GivenUp.NONE
             for rank, session in self._sessions.items():
+                if needs_close and not (session.disconnected or session.dead_ticks):
+                    continue
                 if self._has_standby_reported:
                     session.dead_ticks = session.dead_ticks + 1 if self._seems_dead(rank, session) else 0
                 silent_ticks = session.silent_ticks if given_up is GivenUp.SILENT else 0
@@ -295,6 +304,20 @@ class Ranks:
                     overdue.append(rank)
             if overdue:
                 self._go_on_without(overdue)
+
+    def _hear(self, links: Set[Link]) -> set[int]:
+        """Returns the ranks whose own links are among these."""
+        ranks, attached = set[int](), self._control_links.attached
+        for link in links:
+            attach = self._bulk.get(link) or attached.get(link)
+            if attach is None:
+                continue
+            session = self._sessions.get(attach.rank)
+            if attach.bulk or (session and session.link == link):
+                ranks.add(attach.rank)
+            if attach.bulk and session:
+                session.unmatched_beats[attach.lane] = 0
+        return ranks
 
     def _go_on_without(self, ranks: list[int]) -> None:
         """Declares the ranks dead, but for those that closed before they could join this leg."""
@@ -348,9 +371,8 @@ class Ranks:
         if cut_off:
             self._machine.send(link, replace(complaint, machines=sorted(cut_off)))
 
-    def progress(self, *, afresh: bool) -> ProgressReport:
-        """Without `afresh`, it goes by the last count, unless a rank has brought something since."""
-        if afresh or self.has_changed or self.has_news:
+    def progress(self) -> ProgressReport:
+        if self._counted is None or self.has_changed or self.has_news:
             self._counted = count_votes(self._sessions, self._view.run_state, self._delivered)
         self.has_news = self.has_changed = False
         pipelines = PipelineSummary(short_of_room=self._excess.readers)
@@ -421,6 +443,7 @@ class Ranks:
         return not (is_reached or self._control_links.reaches(rank))
 
     def _find_disconnected(self, ranks: Iterable[int]) -> None:
+        self._counted = None
         for rank in filter(self._sessions.__contains__, ranks):
             session = self._sessions[rank]
             closed = self._control_links.was_closed(rank) or any(
