@@ -366,8 +366,12 @@ class Replicas:
     def collect(self) -> None:
         """Drops what the latest run state has made obsolete."""
         is_obsolete = self._view.is_obsolete
-        expired = [key for alike in self._alike.values() if is_obsolete(next(iter(alike))) for key in alike]
-        for key in expired + self._view.obsolete(self._expected):
+        for form in [form for form, alike in self._alike.items() if is_obsolete(next(iter(alike)))]:
+            for key, item in self._alike.pop(form).items():
+                del self.items[key]
+                if item.blobs or self._moving or self._expected:
+                    self._forget(key, item)
+        for key in self._view.obsolete(self._expected):
             self.drop(key)
 
     def drop(self, key: Key) -> None:
@@ -375,13 +379,16 @@ class Replicas:
             del (alike := self._alike[form := form_of(key)])[key]
             if not alike:
                 del self._alike[form]
+        self._forget(key, item)
+
+    def _forget(self, key: Key, item: Item | None) -> None:
+        """Ends what is noted of a dropped item besides itself."""
         if item and item.blobs:
             del self._blobs[key.partition, key.pipeline][key]
             if not self._blobs[key.partition, key.pipeline]:
                 del self._blobs[key.partition, key.pipeline]
-        if self._moving or self._expected:
-            self._moving.discard(key)
-            self._stop_expecting(key)
+        self._moving.discard(key)
+        self._stop_expecting(key)
 
     def _ask(self, key: Key) -> None:
         self._expected[key].is_asked = True
