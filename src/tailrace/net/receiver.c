@@ -251,6 +251,26 @@ static PyObject *tag(PyObject *Py_UNUSED(module), PyObject *arguments) {
     return PyBytes_FromStringAndSize((char *)made, TAG_BYTES);
 }
 
+static PyObject *segment(PyObject *Py_UNUSED(module), PyObject *arguments) {
+    PyObject *capsule, *fields, *body;
+    Header header;
+    if (!PyArg_ParseTuple(arguments, "OSS", &capsule, &fields, &body)) return NULL;
+    Tagger *tagger = PyCapsule_GetPointer(capsule, TAGGER_NAME);
+    if (!tagger || PyBytes_Size(fields) != sizeof header - TAG_BYTES)
+        return PyErr_Format(PyExc_ValueError, "a segment needs a tagger and a header");
+    size_t body_bytes = PyBytes_Size(body);
+    PyObject *made = PyBytes_FromStringAndSize(NULL, sizeof header + body_bytes + TAG_BYTES);
+    if (!made) return NULL;
+    memcpy(&header, PyBytes_AsString(fields), sizeof header - TAG_BYTES);
+    sign_header(tagger, &header);
+    unsigned char *copy = mempcpy(PyBytes_AsString(made), &header, sizeof header);
+    memcpy(copy, PyBytes_AsString(body), body_bytes);
+    begin_tag(tagger, header.serial, "body");
+    add_to_tag(tagger, copy, body_bytes);
+    finish_tag(tagger, copy + body_bytes);
+    return made;
+}
+
 /* Checks the bodies that have come whole, and moves the intact ones to the front. Returns how many bytes it has
  * used. It stops at any other body's beginning, and after the tag of one that was read by stretches. */
 static size_t check_segments(Incoming *incoming, unsigned char *bytes, size_t count, size_t *checked_bytes) {
@@ -477,6 +497,7 @@ static PyMethodDef methods[] = {
     {"open_stream", open_stream, METH_VARARGS, "open_stream(key, mark): the incoming direction of a new link."},
     {"new_tagger", new_tagger, METH_O, "new_tagger(key): what makes the tags of a link's outgoing direction."},
     {"tag", tag, METH_VARARGS, "tag(tagger, nonce, contents): their tag."},
+    {"segment", segment, METH_VARARGS, "segment(tagger, header, body): the two in one string, each with its tag."},
     {"parse", parse, METH_VARARGS,
      "parse(stream, ready): checks segments. Returns the bytes used, those of the intact bodies that it has moved to "
      "the front, the size of the body that is coming, "

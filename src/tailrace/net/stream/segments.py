@@ -170,6 +170,10 @@ class Segments(Reader):
 
     def header_for(self, body: Payload) -> bytes:
         """Makes the body the next segment. The caller sends this header, the body and the body's tag."""
+        header = self._untagged_header_for(body)
+        return header + self.tagger.tag(header[SERIAL] + HEADER, header)
+
+    def _untagged_header_for(self, body: Payload) -> bytes:
         number = self._confirmed + len(self.unconfirmed)
         self._serial += 1
         # After damage, the peer must first finish a body whose header has been passed over.
@@ -178,10 +182,12 @@ class Segments(Reader):
         self.owes_header, self._bytes_to_confirm = False, 0
         if body:
             self.unconfirmed.append(body)
-        return header + self.tagger.tag(header[SERIAL] + HEADER, header)
+        return header
 
     def parts_for(self, body: Payload) -> list[Payload]:
         """Like `header_for`, but returns the whole segment."""
+        if type(body) is bytes and len(body) <= COPIED_BYTES:
+            return [_receiver.segment(self.tagger.native, self._untagged_header_for(body), body)]
         header = self.header_for(body)
         return [header, body, self.tagger.tag(body_nonce(header), body)]
 

@@ -31,7 +31,7 @@ class Tagger:
     def __init__(self, key: bytes) -> None:
         self.key = key
         openssl.functions()
-        self._native = _receiver.new_tagger(key)
+        self.native = _receiver.new_tagger(key)
 
     def tag(self, nonce: bytes, contents: Payload) -> bytes:
-        return _receiver.tag(self._native, nonce, contents)
+        return _receiver.tag(self.native, nonce, contents)
