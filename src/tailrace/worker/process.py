@@ -9,6 +9,7 @@ import secrets
 import signal
 import socket
 import time
+from collections import deque
 from contextlib import suppress
 from functools import partial
 from typing import Any
@@ -224,6 +225,8 @@ class _StoreShell(Shell[Store]):
         """Why the scheduler last could not take this worker on."""
         self._has_stirred = True
         """Whether anything but heartbeats and polls has come since it last looked after the worker."""
+        self._tiles: deque[tuple[Link, TileCopy, Payload]] = deque()
+        """Those that have come in this turn of the event loop, and that the state machine has yet to get."""
         self.door = Door(self)
         self.run_stand_in: stand_in_process.Runner = stand_in_process.run
         self._executor_bytes = 0
@@ -335,11 +338,28 @@ class _StoreShell(Shell[Store]):
         if type(message) is TileCopy:
             self._intake.end(link)
             self._landings.end(link, payload)
-            super().received(link, message, payload)
-        elif type(message) in _COMMONEST_ARRIVALS:
+            self._tiles.append((link, message, payload))
+            self.flush_soon()
+            return
+        self._deliver_tiles()
+        if type(message) in _COMMONEST_ARRIVALS:
             super().received(link, message, payload)
         else:
             self._receive_other(link, message, payload)
+
+    def _deliver_tiles(self) -> None:
+        """Each read of a rank's tiles pushes the state machine out of the cache, so it gets them together.
+
+        They go before a tick, the end of a link, and any later message but a heartbeat. As with any message,
+        an error costs only the link that has brought it.
+        """
+        while self._tiles:
+            link, tile, payload = self._tiles.popleft()
+            try:
+                self.machine.deliver(link, tile, payload)
+            except Exception as error:
+                logger.exception("a connection is given up")
+                self._fail(link, str(error))
 
     def _receive_other(self, link: Link, message: Message, payload: Payload) -> None:
         if isinstance(message, tasks.Borrow | tasks.Repaid) and link in self._executors:
@@ -485,6 +505,7 @@ class _StoreShell(Shell[Store]):
     def flush(self) -> None:
         """What the events have called for leaves first, since an alert may wait for it."""
         if self._timer:
+            self._deliver_tiles()
             self.machine.publish()
             self.carry_out(self.machine.take_actions())
         super().flush()
@@ -497,6 +518,7 @@ class _StoreShell(Shell[Store]):
             self._executors.pop(link).kill()
 
     def lost(self, link: Link, reason: str, ending: Ending) -> None:
+        self._deliver_tiles()
         if link in self._executors:
             self._executors[link].disconnect()  # The machine is told on a tick, with the cause.
         else:
@@ -512,6 +534,7 @@ class _StoreShell(Shell[Store]):
 
     def tick(self) -> None:
         """Each tick finds the caches cold. So between steps, most of this waits for the next heartbeat."""
+        self._deliver_tiles()
         self.door.tick()
         self.set_phase()
         if (self.machine.ticks + 1) % TIMEOUTS.beat and self._is_idle:

@@ -3,10 +3,12 @@
 import asyncio
 from unittest import mock
 
-from tailrace.protocol.state_machine import SCHEDULER
+import pytest
+
+from tailrace.protocol.state_machine import SCHEDULER, Ending
 from tailrace.protocol.wire import messages as m
 from tailrace.worker import process
-from tests.unit.machines import DrivenStore, job, job_document
+from tests.unit.machines import DrivenStore, job, job_document, piece
 
 
 def test_a_worker_prepares_for_the_pieces_of_a_job_that_it_has_downloaded_from_a_peer():
@@ -47,3 +49,47 @@ def test_workers_that_started_at_any_time_wake_their_ranks_at_the_same_moments()
 
     for started_at, lateness_s in (1000.0, 0.0), (1000.17, 0.001), (1000.23, 0.03):
         assert moments_of_heartbeats(started_at, lateness_s) == [1000.7, 1001.1, 1001.5, 1001.9]
+
+
+def events_after_two_tiles(then, deliver=None):
+    """What the state machine gets if `then` follows in the same turn of the event loop."""
+    store, events = DrivenStore(), []
+    links = store.links["bulk0"], store.links["bulk1"]
+
+    async def play():
+        with mock.patch.object(process, "Arena"), mock.patch.object(process._StoreShell, "carry_out"):
+            shell = process._StoreShell(store.machine, "127.0.0.1", scheduler="", token="")
+            with mock.patch.object(shell, "tick"):
+                shell.start()
+            store.machine.receive = deliver or (lambda link, message, _: events.append(type(message)))
+            store.machine.closed = lambda link, _: events.append(f"end of {links.index(link)}")
+            store.machine.watch = lambda _: events.append("tick")
+            for rank, link in enumerate(links):
+                shell.received(link, m.TileCopy(piece(0, rank), [], 0, [1]), bytes(16))
+            assert events == []
+            then(shell, links[0])
+            shell.stop()
+
+    asyncio.run(play())
+    return events
+
+
+@pytest.mark.parametrize(
+    ("then", "later"),
+    [
+        (lambda shell, link: shell.flush(), []),
+        (lambda shell, link: shell.received(link, m.Replicate([]), b""), [m.Replicate]),
+        (lambda shell, link: shell.lost(link, "it closed", Ending.CLOSED), ["end of 0"]),
+        (lambda shell, link: shell.tick(), ["tick"]),
+    ],
+    ids=["flush", "message", "end", "tick"],
+)
+def test_the_tiles_of_a_turn_reach_the_state_machine_together_and_before_what_follows(then, later):
+    with mock.patch.object(process._StoreShell, "_is_idle", True):
+        assert events_after_two_tiles(then) == [m.TileCopy, m.TileCopy, *later]
+
+
+def test_an_error_over_one_tile_costs_its_link_and_no_other_tile():
+    deliver = mock.Mock(side_effect=[ValueError("a bug"), None])
+    assert events_after_two_tiles(lambda shell, link: shell.flush(), deliver) == ["end of 0"]
+    assert [call.args[1].key.partition for call in deliver.call_args_list] == [0, 1]
