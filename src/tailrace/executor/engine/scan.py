@@ -6,10 +6,10 @@ A kernel gives the same bits however it is run, so a task may always be called i
 """
 
 import os
-from collections.abc import Callable, Sequence
-from functools import cache
+from collections.abc import Callable, Hashable, Sequence
+from functools import cache, partial
 from itertools import chain, repeat
-from typing import Any, Generic, Protocol, TypeVar
+from typing import Any, Generic, Protocol, TypeAlias, TypeVar
 
 import numpy as np
 
@@ -17,6 +17,7 @@ from tailrace.executor.engine import _scan
 from tailrace.executor.engine._flow import layouts_of
 from tailrace.executor.engine.flow import PassRule, Tables
 from tailrace.executor.kernels.scanning import Pending, Scan, as_scan
+from tailrace.simd.binding import OperandLayout
 
 MOST_THREADS = 8
 THREAD_BYTES = 2 << 20
@@ -45,8 +46,7 @@ class Binding:
         """Where each operand, and then the output, lies among the inputs, the numbers and the output."""
         self.read_bytes = max(x.nbytes for x in inputs)
         (output,) = scan.bound.outputs
-        self.output, self.output_bytes = (output.shape, output.dtype, None, 0, output.strides), output.nbytes
-        """The former has the arguments of `np.ndarray` for a new output."""
+        self.new_output, self.output_bytes = _maker_of(output), output.nbytes
 
     def numbers(self, inputs: list[Any]) -> list[Any] | None:
         try:
@@ -60,8 +60,19 @@ class Binding:
         return (ours.walk, ours.order) == (theirs.walk, theirs.order)
 
     def rule(self, task: "Bindable") -> PassRule:
-        key = (self, *[task.inputs[place] for place in self.singles]) if self.singles else self
-        return PassRule(self.layouts, key, self.numbers, task.partition, self)
+        return PassRule(self.layouts, self.key(task), self.numbers, task.partition, self)
+
+    def key(self, task: "Bindable") -> Hashable:
+        return (self, *[task.inputs[place] for place in self.singles]) if self.singles else self
+
+
+def _maker_of(layout: OperandLayout) -> Callable[[], Any]:
+    """It makes arrays with this layout. `np.empty` takes a quarter of the time, where it can."""
+    (dtype, shape, strides), axes = layout, range(len(layout.shape))
+    for name, order in ("C", axes), ("F", axes[::-1]):
+        if layout == OperandLayout.dense(dtype, shape, order):
+            return partial(np.empty, shape, dtype, name)
+    return lambda: np.ndarray(shape, dtype, None, 0, strides)
 
 
 class Bindings:
@@ -86,7 +97,7 @@ class HeadStart:
     """A pass that is begun before its task is ready. See `landings`."""
 
     def __init__(self, task: int, binding: Binding, sources: list[Any]) -> None:
-        self.task, self.binding, self.sources = task, binding, [*sources, np.ndarray(*binding.output)]
+        self.task, self.binding, self.sources = task, binding, [*sources, binding.new_output()]
         self.addresses, self.reached = _addresses(binding, sources), 0
         self._state = bytearray(binding.scan.bound.state_bytes)
 
@@ -152,38 +163,43 @@ class Passes(Generic[Task]):
         """Returns the task's value, or REDO."""
         if not (sources := self._sources(task, binding, inputs)):
             return REDO
-        sources.append(output := np.ndarray(*binding.output))
+        sources.append(output := binding.new_output())
         ((flags, _),) = _scan.run([[(binding.address, binding.places, sources)]], 1)
         return REDO if flags & binding.scan.redo else binding.scan.value(output)
 
     def _sources(self, task: Task, binding: Binding, inputs: list[Any]) -> list[Any] | None:
         if layouts_of(inputs) != binding.layouts:
             return None
-        if (key := binding.rule(task).key) not in self._numbers:
+        if (key := binding.key(task)) not in self._numbers:
             self._numbers[key] = binding.numbers(inputs)
         return None if (numbers := self._numbers[key]) is None else inputs + numbers
 
 
+_Taken: TypeAlias = list[tuple[Passes[Any], list[tuple[Any, Binding | Pending, list[Any]]]]]
+"""The passes of a scan in their order, each run of them with its step."""
+
+
 def run(steps: Sequence[Passes[Any]]) -> None:
     """Scans a batch of pieces, and moves their passes from `waiting` to `done`."""
-    taken: list[tuple[Passes[Any], Any, Binding | Pending, list[Any]]] = []
+    taken: _Taken = []
     try:
         outcomes = _scan.run(*_batch(steps, taken))
     except MemoryError:  # The ordinary calls run one at a time, and fail only their own steps.
         outcomes = []
+    in_turn = chain(outcomes, repeat((-1, 0)))
     with np.errstate(all="ignore"):
-        for (step, task, binding, sources), (flags, spent_ns) in zip(
-            taken, chain(outcomes, repeat((-1, 0))), strict=False
-        ):
-            step.spent_ns += spent_ns
-            if isinstance(binding, Pending):
-                value = binding.value if outcomes else binding.run()
-            else:
-                value = REDO if flags & binding.scan.redo else binding.scan.value(sources[-1])
-            step.done.append((task, value))
+        for step, passes in taken:
+            for task, binding, sources in passes:
+                flags, spent_ns = next(in_turn)
+                step.spent_ns += spent_ns
+                if isinstance(binding, Pending):
+                    value = binding.value if outcomes else binding.run()
+                else:
+                    value = REDO if flags & binding.scan.redo else binding.scan.value(sources[-1])
+                step.done.append((task, value))
 
 
-def _batch(steps: Sequence[Passes[Any]], taken: list[Any]) -> tuple[list[list[Any]], int]:
+def _batch(steps: Sequence[Passes[Any]], taken: _Taken) -> tuple[list[list[Any]], int]:
     """The arguments of the native scan. Its passes are also added to `taken`."""
     pieces: list[list[Any]] = []
     read_bytes = output_bytes = 0
@@ -191,8 +207,9 @@ def _batch(steps: Sequence[Passes[Any]], taken: list[Any]) -> tuple[list[list[An
     for number, partition in dict.fromkeys((step.step, key) for step in steps for key in step.waiting):
         piece: list[Any] = []
         for step in steps:
-            passes = step.waiting.pop(partition, ()) if step.step == number else ()
-            taken += [(step, *waiting) for waiting in passes]
+            if step.step != number or not (passes := step.waiting.pop(partition, None)):
+                continue
+            taken.append((step, passes))
             for task, binding, sources in passes:
                 if isinstance(binding, Pending):
                     piece.append((binding.bound.address, _in_order(len(sources)), sources))
@@ -207,7 +224,7 @@ def _batch(steps: Sequence[Passes[Any]], taken: list[Any]) -> tuple[list[list[An
                     read_bytes += int(binding.read_bytes * (1 - start.reached / binding.scan.bound.size))
                     piece.append(start.until(-1))
                     continue
-                sources.append(np.ndarray(*binding.output))
+                sources.append(binding.new_output())
                 piece.append((binding.address, binding.places, sources))
                 read_bytes += binding.read_bytes
                 output_bytes += binding.output_bytes
