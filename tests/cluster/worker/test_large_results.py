@@ -75,13 +75,28 @@ def test_a_worker_stays_within_its_limit_beside_many_results_of_no_declared_size
     assert sampled.peak_bytes <= LIMIT_BYTES
 
 
+def test_second_copies_make_way_before_any_latest_result_is_dropped():
+    """Each worker has room for the six results that it coordinates, and not for all twelve."""
+    with (
+        tailrace.LocalCluster(2, memory_limit=LIMIT_BYTES) as cluster,
+        tailrace.Client(cluster.address) as client,
+        run(cluster, {"x": np.ones((2, 1500))}, {"x": (1,)}) as ranks,
+    ):
+        job = client.submit(analyses := outer_products(client, 12))
+        for step in range(2):
+            ranks.put()
+            await_step(client, step + 1)
+            latest = (next(job.results(name, start=step, timeout=60)) for name in analyses)
+            assert [result.value[0, 0] for result in latest] == list(range(1, 13))
+
+
 def test_analyses_whose_latest_results_were_dropped_go_on_after_a_crash():
     with (
         tailrace.LocalCluster(2, memory_limit=LIMIT_BYTES) as cluster,
         tailrace.Client(cluster.address) as client,
         run(cluster, {"x": np.ones((3, 1500))}, {"x": (1,)}) as ranks,
     ):
-        job = client.submit(outer_products(client, 12))
+        job = client.submit(outer_products(client, 14))
         ranks.put(2)
         await_step(client, 2)
         with pytest.raises(tailrace.ResultsMissed):

@@ -1,4 +1,4 @@
-"""Twelve analyses each return 18 MB of no declared size, on workers of 500 MB.
+"""Sixteen analyses each return 18 MB of no declared size, on workers of 500 MB.
 
 The reader takes 0.3 s for each result, and the next step is put only after that. Expected: it gets them all.
 In the control the workers have 4 GB.
@@ -10,7 +10,7 @@ import dask
 from common import CONTROL, run
 from extra import Cluster, Rank, block, np, tailrace
 
-COUNT, STEPS, LENGTH = 12, 5, 1500
+COUNT, STEPS, LENGTH = 16, 5, 1500
 
 
 def outer_products(arrays):

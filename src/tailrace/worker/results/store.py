@@ -285,15 +285,21 @@ class ResultStore:
                 del sizes[largest]
 
     def _thin_out_latest(self) -> None:
-        """Drops even the latest results, oldest first, if those of no declared size take too much."""
+        """Drops even the latest results, oldest first, if those of no declared size take too much.
+
+        Second copies go first, since readers ask the coordinator. One that can only go after its commit costs
+        no result of its own step, or of a later one.
+        """
         view, undeclared = self._view, []
         for pipeline, analysis in view.analyses.items():
             log = self._logs.get(pipeline)
             if log and log.watermark and log.latest_bytes > analysis.spec.result_bytes + REPORTED_BYTES:
-                undeclared.append((log.watermark.step, pipeline, log))
+                is_needed = analysis.pipeline.coordinators[0] == view.me or pipeline in self.followed
+                undeclared.append((is_needed, log.watermark.step, pipeline, log))
         room_bytes = UNDECLARED_SHARE * (view.workers[view.me].memory_limit_bytes or FOREVER)
-        for _, pipeline, log in sorted(undeclared)[:-1]:
-            if sum(other.latest_bytes for *_, other in undeclared) <= room_bytes:
+        for is_needed, step, pipeline, log in sorted(undeclared)[:-1]:
+            counted = (other for needs, at, _, other in undeclared if needs or not is_needed or at > step)
+            if sum(other.latest_bytes for other in counted) <= room_bytes:
                 return
             committed = self._committed(view.pipelines[pipeline])
             while log.drop_oldest(min(committed, log.recorded) if pipeline in self.followed else committed):
