@@ -2,7 +2,7 @@
 
 This page is generated. [The README](README.md) explains it.
 
-## Open: 52
+## Open: 50
 
 | Number | Bug | Harm |
 |---|---|---|
@@ -38,7 +38,6 @@ This page is generated. [The README](README.md) explains it.
 | [8033](8033-budget-misjudges-a-longer-path.md) | The budget misjudges a path that has become longer, and clocks that differ | promise |
 | [8034](8034-slow-summaries-delay-elements.md) | A slow reader of summaries delays other jobs' elements | promise |
 | [8035](8035-damaged-links-are-called-an-overload.md) | Damage on all the ranks' links gives no result, and the status blames an overload | promise |
-| [8038](8038-the-latest-results-of-no-declared-size-are-dropped.md) | The latest results of no declared size are dropped | lost |
 | [8039](8039-long-analysis-delays-its-engine.md) | A long built-in analysis delays its neighbours for its first two steps | promise |
 | [8041](8041-lower-job-holds-every-thread.md) | Under a limit on threads, a lower job can keep a higher one's executor from loading | stops |
 | [8043](8043-deadline-misses-a-head-start.md) | A deadline does not count a head start's time | promise |
@@ -55,7 +54,6 @@ This page is generated. [The README](README.md) explains it.
 | [8953](8953-sharded-jax-array-is-gathered.md) | A JAX array on several devices is gathered whole in every `put` | promise |
 | [8957](8957-fortran-component-is-copied-whole.md) | gfortran copies a component of an array of a derived type whole | stops |
 | [9002](9002-a-cut-off-cluster-deposes-its-replacement.md) | A cluster that is cut off takes the lead back from its replacement | stops |
-| [9401](9401-old-state-goes-on-on-a-single-block.md) | An earlier release's state behind values for each block goes on on a single block | wrong |
 | [9403](9403-new-cluster-promotes-an-untried-replacement.md) | A new cluster lets an untried replacement take over | stops |
 | [9602](9602-state-may-not-share-a-factory.md) | A state is refused for the factory of its `defaultdict` | stops |
 
@@ -100,6 +98,7 @@ This page is generated. [The README](README.md) explains it.
 | [8016](8016-halves-of-two-simulations-mix.md) | Halves of two simulations mix in one process, or behind containers | wrong |
 | [8022](8022-a-faulty-replacement-between-runs-wins.md) | A replacement that raises wins if it comes between two runs | stops |
 | [8029](8029-hung-mount-ends-all-saves.md) | One worker's hung mount silently ends all saves | stops |
+| [8038](8038-the-latest-results-of-no-declared-size-are-dropped.md) | The latest results of no declared size are dropped | lost |
 | [8303](8303-peek-takes-another-analysis-average.md) | A peek takes another analysis' average | wrong |
 | [8304](8304-wait-for-analysis-is-true-for-nobody.md) | `wait_for_analysis` is true for steps that no job gets | promise |
 | [8306](8306-transposed-lazy-operand.md) | A transposed lazy operand fails every step from a redistribution on | stops |
@@ -114,7 +113,7 @@ This page is generated. [The README](README.md) explains it.
 | [8954](8954-give-up-discards-steps-that-the-ranks-held.md) | `give-up` discards steps that only the ranks held | lost |
 | [9105](9105-rooms-for-particles-exceed-the-worker.md) | The third priority that reads particles is refused on any worker | stops |
 
-## Fixed: 1352
+## Fixed: 1355
 
 | Number | Bug | Harm |
 |---|---|---|
@@ -1464,6 +1463,7 @@ This page is generated. [The README](README.md) explains it.
 | [9305](9305-slurms-time-limit-signals-a-pool-twice.md) | Slurm's time limit signals a pool twice, which kills its recorders | lost |
 | [9306](9306-a-restarted-member-on-a-dead-machine-is-called-finished.md) | A restarted member on a dead machine is called finished | promise |
 | [9307](9307-a-cancel-after-a-lost-home-leaves-a-recording-nameless.md) | A cancel after a home's loss leaves a recording nameless | hole |
+| [9401](9401-old-state-goes-on-on-a-single-block.md) | An earlier release's state behind values for each block goes on on a single block | wrong |
 | [9402](9402-refused-replacement-ends-the-recorder.md) | A replacement that is refused at a restart ends the old recipe's recorder | lost |
 | [9404](9404-recorder-leaves-early-after-a-refused-replacement.md) | After a refused replacement, a recorder leaves without the later legs' rows | lost |
 | [9501](9501-a-step-is-published-again-with-another-value.md) | A step is published again with another value | wrong |

@@ -14,6 +14,7 @@ from types import FunctionType
 from unittest import mock
 
 import cloudpickle
+import dask.array as da
 import numpy as np
 import pytest
 from msgspec.structs import replace
@@ -514,6 +515,10 @@ def compiled_on(cuts, analysis, earlier=None):
     """The analysis of eight cells that are cut at these places, after a run of the `earlier` one."""
     spans = pairwise([0, *cuts, 8])
     blocks = [{"phi": tailrace.Block((8,), (start,), (stop - start,), "float64")} for start, stop in spans]
+    return compiled_for(blocks, analysis, earlier)
+
+
+def compiled_for(blocks, analysis, earlier):
     run = Run(Leg("run"), assemble(blocks), [""] * len(blocks), [None] * len(blocks), 0.2)
     states = history_of(earlier.states.signature).snapshots if earlier else []
     order = replace(campaign_messages.Compile(1, "job", run.id, None, "", 1 << 30, 1), earlier=states)
@@ -547,14 +552,47 @@ def test_nor_does_a_state_go_on_whose_values_for_each_block_stay_inside_one_func
     assert restart(old, compiled_on([2, 4, 6], analysis, old)).origin is None
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="bug 9401")
 def test_nor_does_one_that_an_earlier_release_has_not_judged_go_on_on_a_single_block():
     def analysis(x):
         return tailrace.time_average(peaks_of_blocks(x).sum(axis=1))
 
-    old = compiled_on([4], analysis)
-    old = replace(old, states=replace(old.states, signature=replace(old.states.signature, is_by_block=False)))
-    assert restart(old, compiled_on([], analysis, old)).origin is None
+    old = unjudged(compiled_on([4], analysis))
+    past = restart(old, compiled_on([], analysis, old))
+    assert past.origin is None and "each of the simulation's blocks" in past.remark
+
+
+def unjudged(old):
+    """The analysis with its state as 0.8.0 has saved it."""
+    return replace(
+        old, states=replace(old.states, signature=replace(old.states.signature, is_by_block=False))
+    )
+
+
+def peaks_along_rows(step):
+    return step.map_blocks(partial(np.max, axis=1, keepdims=True), chunks=(step.chunks[0], 1), dtype=float)
+
+
+@pytest.mark.parametrize("now", [(1, 1), (4, 1)])
+@pytest.mark.parametrize(
+    ("before", "analysis", "goes_on"),
+    [
+        ((1, 2), lambda x: x.map(peaks_along_rows).sum(axis=(1, 2)), False),
+        ((2, 1), lambda x: x.map(lambda step: abs(da.fft.fft(step, axis=1)).sum(axis=0)), True),
+        ((1, 2), lambda x: x.map(lambda step: step.sum(axis=1)), True),
+    ],
+    ids=["values for each block", "an axis that must stay whole", "a plain sum"],
+)
+def test_an_unjudged_state_is_judged_along_each_axis_that_the_restart_leaves_whole(
+    before, now, analysis, goes_on
+):
+    def on(grid, earlier=None):
+        rows, columns = (8 // parts for parts in grid)
+        corners = [(row, column) for row in range(0, 8, rows) for column in range(0, 8, columns)]
+        blocks = [{"phi": tailrace.Block((8, 8), corner, (rows, columns), "float64")} for corner in corners]
+        return compiled_for(blocks, lambda x: tailrace.time_average(analysis(x)), earlier)
+
+    old = unjudged(on(before))
+    assert bool(restart(old, on(now, old)).origin) == goes_on
 
 
 def test_a_state_of_particles_serves_any_number_of_ranks():

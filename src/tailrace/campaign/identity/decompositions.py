@@ -6,6 +6,8 @@ Or it takes in the values of single blocks, which `block_values` finds.
 
 from collections.abc import Mapping, Set
 from contextlib import suppress
+from itertools import product
+from operator import or_
 from typing import NamedTuple
 
 from msgspec.structs import replace
@@ -22,6 +24,7 @@ from tailrace.graph.blockwise import scans
 from tailrace.graph.compile.states import map_state
 from tailrace.graph.ir.expressions import Expression
 from tailrace.graph.templates.tasks import Graph
+from tailrace.protocol.arrays.declaration import Layout
 from tailrace.protocol.arrays.decomposition import Decomposition
 from tailrace.protocol.state.snapshots import Signature
 from tailrace.protocol.wire.campaign_messages import Compile
@@ -88,12 +91,35 @@ def by_block(names: Set[str], recognition: Recognition, run: Run) -> dict[str, B
     }
 
 
-def _by_traces(names: Set[str], here: RecipeTrace, undivided: RecipeTrace) -> dict[str, ByBlock]:
+def by_block_on_halves(names: Set[str], recognition: Recognition, run: Run) -> dict[str, ByBlock]:
+    """Finds the values for each block that this run cannot show, since it leaves their axis undivided.
+
+    An earlier run may have divided that axis, unless the recipe refuses such blocks.
+    """
+    grids = [layout for layout in run.layouts.values() if not layout.columns]
+    axes = {
+        axis
+        for own in grids
+        for axis, n in enumerate(own.shape)
+        if n > 1 and not own.blocks.starts[:, axis].any()
+    }
+    found = dict.fromkeys(names, ByBlock())
+    for axis in sorted(axes):
+        with suppress(Exception, SystemExit):
+            halved, undivided = map(recognition.traced_for, (_undivided(run, halved=axis), _undivided(run)))
+            for name, new in _by_traces(names, halved, undivided, compares_states=False).items():
+                found[name] = ByBlock(*map(or_, found[name], new))
+    return found
+
+
+def _by_traces(
+    names: Set[str], here: RecipeTrace, undivided: RecipeTrace, compares_states: bool = True
+) -> dict[str, ByBlock]:
     calls, other_calls, found = here.definitions.calls(), undivided.definitions.calls(), {}
     for name in names:
         own, other = here.analyses[name], undivided.analyses[name]
         values = BlockValues.of_two_builds(own, calls, other, other_calls)
-        found[name] = _judged(own, values, _have_same_shapes(own, other))
+        found[name] = _judged(own, values, not compares_states or _have_same_shapes(own, other))
     return found
 
 
@@ -112,9 +138,17 @@ def _have_same_shapes(here: Analysis, undivided: Analysis | None) -> bool:
     return state_shapes(as_reaction(here).expressions) == state_shapes(as_reaction(undivided).expressions)
 
 
-def _undivided(run: Run) -> Run:
-    layouts = {
-        name: replace(layout, blocks=Decomposition.of([(0, tuple((0, n, 1) for n in layout.shape))]))
-        for name, layout in run.layouts.items()
-    }
+def _undivided(run: Run, halved: int | None = None) -> Run:
+    """The run on a single block, or on two that meet in the middle of the `halved` axis."""
+
+    def blocks_of(layout: Layout) -> Decomposition:
+        spans = [
+            [(0, n // 2, 1), (n // 2, n, 1)]
+            if axis == halved and n > 1 and not layout.columns
+            else [(0, n, 1)]
+            for axis, n in enumerate(layout.shape)
+        ]
+        return Decomposition.of([(0, box) for box in product(*spans)])
+
+    layouts = {name: replace(layout, blocks=blocks_of(layout)) for name, layout in run.layouts.items()}
     return replace(run, layouts=layouts)
