@@ -13,6 +13,7 @@ import tailrace
 from tailrace.client import deadlines, peeks, submission
 from tailrace.errors import ClusterError
 from tailrace.protocol.wire import messages as m
+from tests.cluster.batch_jobs import bridge_at
 from tests.cluster.commands import one_rank
 from tests.system import eventually
 
@@ -36,16 +37,19 @@ def test_a_peek_outlasts_a_cut_between_its_client_and_the_scheduler(cluster, cli
         seen.update(job.id for job in client._placement().running())
         return len(seen)
 
+    def has_answer_after_a_step():
+        if bridge.wait_for_analysis(0.1):  # No job is left once the peek has its answer.
+            bridge.put({"u": np.full(2, 7.0)})
+        return peek.done()
+
     monkeypatch.setattr(peeks, "RENEW_S", 600)  # No renewal reaches the scheduler.
-    with one_rank(cluster.address) as put, ThreadPoolExecutor(1) as thread:
-        peek = thread.submit(client.peek, client.array("phi").max(axis=(1, 2)), 60)
+    with bridge_at(cluster.address, 0) as bridge, ThreadPoolExecutor(1) as thread:
+        peek = thread.submit(client.peek, client.array("u").max(axis=1), 60)
         eventually(peeks_so_far)
         monkeypatch.undo()
         eventually(lambda: peeks_so_far() == 2 or peek.done())
         assert not peek.done()
-        other = client.submit({"sum": client.array("phi").sum(axis=(1, 2))})  # It outlasts the peek's job.
-        eventually(lambda: put(7) and peek.done())  # The first steps may come before the new job starts.
-        other.cancel()
+        eventually(has_answer_after_a_step)  # The first steps may come before the new job starts.
         assert peek.result() == 7
 
 

@@ -19,6 +19,11 @@ def sockets_from(ports: set[int]) -> list:
     ]
 
 
+def drop(table: str, packets: str) -> None:
+    chain = f"add table ip {table}; add chain ip {table} in {{ type filter hook input priority 0; }}"
+    subprocess.run(["nft", f"{chain}; add rule ip {table} in {packets} drop"], check=True)
+
+
 def steer_through_a_cut() -> None:
     block = tailrace.Block((4,), (0,), (4,), "float64")
     with (
@@ -31,12 +36,9 @@ def steer_through_a_cut() -> None:
         scheduler_port = contact.read(cluster.address).port
         links = psutil.Process().net_connections()
         ports = {link.laddr.port for link in links if link.raddr and link.raddr.port == scheduler_port}
-        wall = (
-            "add table ip wall; add chain ip wall in { type filter hook input priority 0; }; "
-            f"add rule ip wall in tcp sport {{ {', '.join(map(str, ports))} }} drop"
-        )
         placement = client._placement()
-        subprocess.run(["nft", wall], check=True)
+        drop("old_links", f"tcp sport {{ {', '.join(map(str, ports))} }}")
+        drop("new_links", f"tcp dport {scheduler_port} tcp flags syn")  # The client may try once more.
         # The cut begins within the call, after it has asked for the run.
         with (
             mock.patch.object(client, "_placement", return_value=placement),
@@ -44,6 +46,7 @@ def steer_through_a_cut() -> None:
             pytest.raises(tailrace.ClusterError),
         ):
             client.steer("drive", 1)
+        subprocess.run(["nft", "delete table ip new_links"], check=True)
         client.steer("drive", 2)
         subprocess.run(["nft", "flush ruleset"], check=True)
         eventually(lambda: all(link.status == "ESTABLISHED" for link in sockets_from(ports)))

@@ -20,15 +20,20 @@ def in_a_new_cluster(analysis="total"):
     cluster.add_worker()
     cluster.add_worker()
     assert world.run(LONG_S, lambda: cluster.scheduler.machine.placement.run)
+    pending = by_rank(story, "pending")
+    story.half_told = set.union(*pending) - set.intersection(*pending)
+    assert story.half_told <= {got.step for got in story.results if got.status == "ok"}
     return story, steps_with(story, "pending")
 
 
+def by_rank(story, status):
+    return [{n.step for n, _ in own if n.status == status} for own in story.simulation.receipts]
+
+
 def steps_with(story, status):
-    """Every rank must have the same steps, but for published ones whose verdict was still on its way."""
-    by_rank = [{n.step for n, _ in own if n.status == status} for own in story.simulation.receipts]
-    common = set.intersection(*by_rank)
-    assert set.union(*by_rank) - common <= {got.step for got in story.results if got.status == "ok"}
-    return tuple(sorted(common))
+    """Every rank must have the same steps, but for those whose verdict had reached only some at the loss."""
+    (steps,) = {tuple(sorted(own - story.half_told)) for own in by_rank(story, status)}
+    return steps
 
 
 def values_until_live(story, analysis):
