@@ -150,7 +150,7 @@ def test_a_lower_job_that_waits_for_its_directory_keeps_no_higher_one_out(pool, 
     os.mkfifo(tmp_path / "a" / "recording.json")  # Reading it blocks, as on a file system that hangs.
     with bridge_at(pool.address, 0, simulation="a") as bridge:
         put(bridge, range(2))
-        assert "job 'flux': it has yet to start" in pool.members()[0].remark
+        eventually(lambda: "job 'flux': it has yet to start" in pool.members()[0].remark)
 
 
 @pytest.mark.slow
@@ -166,12 +166,8 @@ def test_a_copy_of_the_folder_leaves_the_originals_members_alone(pool, tmp_path)
     pool.submit(totals, "flux")
     simulate(pool.address, "a", range(3))
     eventually(lambda: "unsaved state" in pool.members()[0].remark)
-    shutil.copytree(
-        pool.address,
-        copy := tmp_path / "copy",
-        symlinks=True,
-        ignore=shutil.ignore_patterns("*.lease*", "pymp-*"),
-    )
+    passing = shutil.ignore_patterns("*.lease*", "pymp-*", "*.json?*")  # The last are drafts, which vanish.
+    copy = shutil.copytree(pool.address, tmp_path / "copy", symlinks=True, ignore=passing)
     with Command("pool", copy, "--places", 2, "--memory-limit", "1GB") as second:
         second.line("serving the pool")
         assert run("stop", copy)[0] == second.wait() == 0
