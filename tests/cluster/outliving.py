@@ -6,12 +6,13 @@
 import signal
 import sys
 from contextlib import ExitStack
-from itertools import count
 from pathlib import Path
 
 import numpy as np
 
+import tailrace
 from tailrace.campaign import files
+from tailrace.net import loops
 from tests.cluster.batch_jobs import RECIPE, bridge_at
 from tests.cluster.commands import Command
 from tests.promises.harness.processes import send
@@ -20,22 +21,26 @@ from tests.system import PATIENCE_S, eventually
 MARKED = 1, 3
 
 
+def may_accept(address, step):
+    """Whether this step or a later one may be accepted. Offers can follow a step that was skipped."""
+    with tailrace.Client(address) as client:
+        run_state = loops.call(client.directory.run_state())
+    return not run_state.is_retiring or run_state.schedule.after_promised > step
+
+
 def outlive_two_clusters(folder):
     """Records in `folder/kept`. The third cluster ends like the others, while the run is still open."""
     (recipe := folder / "edge.py").write_text(RECIPE)
-    contact, steps = folder / "contact.json", count()
+    contact, verdicts = folder / "contact.json", []
 
     def put():
-        step = next(steps)
+        step = len(verdicts)
         values = {"u": np.full(2, float(step))}
-        return (
-            step
-            if bridge.put(values, time=float(step), checkpoint=step in MARKED).wait(60) == "accepted"
-            else None
-        )
+        verdicts.append(bridge.put(values, time=float(step), checkpoint=step in MARKED).wait(60))
 
-    def last_save():
-        return max(state.state_version for state in files.read_history(folder / "kept/states").snapshots)
+    def is_all_saved():
+        saved = [state.state_version for state in files.read_history(folder / "kept/states").snapshots]
+        return max(step for step, verdict in enumerate(verdicts) if verdict == "accepted") in saved
 
     bridge = bridge_at(contact, 0)
     for _ in range(3):
@@ -47,12 +52,12 @@ def outlive_two_clusters(folder):
             recorder.line("Recording job")
             for _ in range(5):
                 assert bridge.wait_for_analysis(PATIENCE_S)
-                last = put()
+                put()
             worker.process.terminate()
-            while (step := put()) is not None:
-                last = step
+            while verdicts[-1] == "accepted" or may_accept(contact, len(verdicts)):
                 bridge.wait_for_analysis(0.2)
-            eventually(lambda last=last: last_save() == last)
+                put()
+            eventually(is_all_saved)
             recorder.process.terminate()
             recorder.wait()
             send(signal.SIGSTOP, [process.pid for own in (scheduler, worker) for process in own.family()])

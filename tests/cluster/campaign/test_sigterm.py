@@ -11,6 +11,7 @@ import tailrace
 from tailrace.campaign import files
 from tests.cluster.batch_jobs import RECIPE, bridge_at
 from tests.cluster.commands import Command
+from tests.cluster.outliving import may_accept
 from tests.system import PATIENCE_S, eventually
 
 WITH_CAPTURE = RECIPE.replace('"high": u[:, 0] > 100', '"event": tailrace.capture(u, when=u[:, 0] == 2)')
@@ -108,7 +109,7 @@ def retire_and_use_up_the_offers(cluster, bridge, first=0):
         receipts.append(put(bridge, first + len(receipts)))
     for worker in cluster.workers:
         os.kill(worker.pids[0], signal.SIGTERM)
-    while receipts[-1].wait(PATIENCE_S) == "accepted":
+    while receipts[-1].wait(PATIENCE_S) == "accepted" or may_accept(cluster.address, first + len(receipts)):
         bridge.wait_for_analysis(0.2)
         receipts.append(put(bridge, first + len(receipts)))
     return [receipt.step for receipt in receipts if receipt.wait(PATIENCE_S) == "accepted"]
