@@ -12,7 +12,7 @@ from contextlib import suppress
 from math import inf
 from time import perf_counter
 from typing import TypeAlias
-from weakref import WeakKeyDictionary
+from weakref import WeakKeyDictionary, WeakSet
 
 from tailrace.bridge import _copy, late_puts, summing
 from tailrace.bridge._shortcut import Shortcut
@@ -35,6 +35,8 @@ from tailrace.protocol.timeouts import TIMEOUTS
 from tailrace.protocol.wire.messages import Beat, Directions, Proceed, Route, TileCopy, Wait
 
 NO_LINKS: frozenset[Link] = frozenset()
+_running: "WeakSet[RankShell]" = WeakSet()
+"""The shells of this process. Only the background thread touches it."""
 
 _Put: TypeAlias = tuple[int, float, Shift, Reservation, Orders, Arrays | None, Forms | None, float, float]
 
@@ -102,6 +104,7 @@ class RankShell(Shell[Rank]):
         return self.machine.waiting.awaited
 
     def start(self) -> None:
+        _running.add(self)
         self._starvation.watch_this_thread()
         super().start()
         self._loop.add_reader(self._alarm, self._ring)
@@ -289,6 +292,7 @@ class RankShell(Shell[Rank]):
         return not (self.machine.session or self.machine.closing or self.is_stopping)
 
     def stop(self) -> None:
+        _running.discard(self)
         self._wake()
         with self._lock:
             super().stop()
@@ -392,7 +396,8 @@ class RankShell(Shell[Rank]):
         self._quiet_until = copied_at + pause_s
         if lent is None:
             self.machine.stall_s = copy_s
-        habit, pauses_s = self._habits.get(cut), (pause_before_summaries(copy_s, *sizes), pause_s)
+        pauses_s = pause_before_summaries(copy_s, *sizes, is_alone=len(_running) == 1), pause_s
+        habit = self._habits.get(cut)
         if habit and (lent is None or (forms and forms == habit.forms)):
             habit.pauses_s = pauses_s
         elif is_repeatable and not lent:

@@ -48,9 +48,12 @@ def longest_copy_s(copy_s: float, own_bytes: float, most_bytes: float) -> float:
     return max(copy_s, min(copy_s * most_bytes / max(1, own_bytes), most_bytes / COPY_BYTES_PER_S))
 
 
-def pause_before_summaries(copy_s: float, own_bytes: float, most_bytes: float) -> float:
-    """How long a resting rank's summaries wait. The native thread sends them, so they slow others little."""
-    return min(MIN_QUIET_S, longest_copy_s(copy_s, own_bytes, most_bytes))
+def pause_before_summaries(copy_s: float, own_bytes: float, most_bytes: float, *, is_alone: bool) -> float:
+    """How long a resting rank's summaries wait. The native thread sends them, so they slow others little.
+
+    That holds for a rank that `is_alone` in its process. Others put one after another, and share the GIL.
+    """
+    return min(MIN_QUIET_S, longest_copy_s(copy_s, own_bytes, most_bytes)) if is_alone else MIN_QUIET_S
 
 
 def pause_after(

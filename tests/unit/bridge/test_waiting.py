@@ -85,4 +85,5 @@ def test_elements_wait_for_the_machines_largest_copy(copy_s, step_s, own_bytes, 
     [(4e-4, 1e6, 1e6, 4e-4), (4e-4, 1e6, 4e6, 16e-4), (4e-4, 1e6, 1e8, 3e-3), (0.03, 5e7, 5e7, 3e-3)],
 )
 def test_summaries_wait_for_the_largest_copy_unless_that_is_long(copy_s, own_bytes, most_bytes, pause_s):
-    assert pause_before_summaries(copy_s, own_bytes, most_bytes) == pytest.approx(pause_s)
+    assert pause_before_summaries(copy_s, own_bytes, most_bytes, is_alone=True) == pytest.approx(pause_s)
+    assert pause_before_summaries(copy_s, own_bytes, most_bytes, is_alone=False) == 3e-3
