@@ -87,6 +87,7 @@ Each bug has [an entry of its own](bugs/INDEX.md), and designs that lost lie bes
 | [wakings.md](wakings.md) | What a store's step costs, and why |
 | [small-pieces.md](small-pieces.md) | What limits the rate and the alert on 1 MiB pieces? |
 | [small-steps.md](small-steps.md) | Small steps from end to end |
+| [small-steps-0.9.md](small-steps-0.9.md) | Why did a worker use one of its two cores, and what keeps small steps behind SST's? |
 | [all-steps.md](all-steps.md) | All steps on one machine of the target |
 | [large-state-path.md](large-state-path.md) | The path of a large state |
 | [rebuilt-blobs.md](rebuilt-blobs.md) | How little can a large state send its standby, and who computes the rest? |
@@ -241,6 +242,7 @@ Each bug has [an entry of its own](bugs/INDEX.md), and designs that lost lie bes
 |---|---|
 | [cost-of-fixes-0.9.md](cost-of-fixes-0.9.md) | What do the fixes after 0.8.0 cost the main job? |
 | [figures-of-0.8.md](figures-of-0.8.md) | The figures of 0.8.0: beside SST, at full width, and under faults |
+| [figures-of-0.9.md](figures-of-0.9.md) | The figures of 0.9.0: beside 0.8.0, the first version and SST |
 | [figures-of-the-engine.md](figures-of-the-engine.md) | What did the engine, the pump and the sums gain on a quiet host, step by step? |
 | [figures-of-0.7.md](figures-of-0.7.md) | The figures of 0.7.0 |
 | [earlier-figures.md](earlier-figures.md) | Figures from before 0.7.0 |

@@ -54,7 +54,7 @@ The benchmark's own median for that run was 27.9 ms, and 5.3 for the alert. Othe
   That middle part now takes 18.6 ms, for about 18 ms of a worker's CPU time. So on the quiet host a worker mostly uses only one of its two cores, whereas on the Xeon the same part took 12 ms.
   Samples of each core show why. That kernel (6.18, where the Xeon has 7.3) mostly wakes the store, the pump and the engine on the same core, one after the other, while the other core is idle.
   Under that sampling S took 36.6 ms. It took 35.9 with [the scan's further thread kept off its caller's core](spread-scan.patch), 34.9 with that from 4 MB on, 35.0 with `SCHED_BATCH`, and 39.6 with executors no nicer than the store, in one run each.
-  Keeping the pump and the engine off the store's core is untried. It is the largest lead that is left, and worth up to 9 ms.
+  Keeping the pump and the engine off the store's core is the largest lead that is left, and worth up to 9 ms. [It has since been built](small-steps-0.9.md).
 - **L, 1.4 GB/s a core against 2.4.** The kernel's copy, the tags and the loops are 80% of the time, and alone allow 1.8. The goal needs bytes that are never copied, or a cheaper PCA.
 - **The target, 9.8 s against 8.** Moving and scanning bytes takes 6.4 s, and the rest 3.1. The goal needs half of that rest gone, or fewer copies of the time average.
 - **Small ranks, 0.43 to 0.47 s against about 0.36.** Three quarters are Python: some 1,200 calls in the store and 600 in the engines, for each rank and step. No line has over 3% of a store's time, except the write.
