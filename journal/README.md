@@ -74,6 +74,7 @@ Each bug has [an entry of its own](bugs/INDEX.md), and designs that lost lie bes
 | [native-countdown.md](native-countdown.md) | How much of the Python for each rank and job can go, and which slow functions can join the scan? |
 | [the-stores-python.md](the-stores-python.md) | Where does a store's CPU time go, and why does the ranks' pause stay? |
 | [where-a-workers-time-goes.md](where-a-workers-time-goes.md) | Where does a worker's time go, beside its floor, and what stands in the way of each goal? |
+| [many-small-ranks.md](many-small-ranks.md) | What do many small ranks cost a worker, and why did that fall by only 6%? |
 | [executors.md](executors.md) | What runs an analysis, and how is it kept from harming others? **Partly superseded** by `engines.md`. |
 | [task-batching.md](task-batching.md) | A task for each piece, or one batch for each worker? **Partly superseded** by `one-scan.md`. |
 | [kernels.md](kernels.md) | Tiled NumPy or native kernels? |

@@ -58,7 +58,7 @@ The benchmark's own median for that run was 27.9 ms, and 5.3 for the alert. Othe
 - **L, 1.4 GB/s a core against 2.4.** The kernel's copy, the tags and the loops are 80% of the time, and alone allow 1.8. The goal needs bytes that are never copied, or a cheaper PCA.
 - **The target, 9.8 s against 8.** Moving and scanning bytes takes 6.4 s, and the rest 3.1. The goal needs half of that rest gone, or fewer copies of the time average.
 - **Small ranks, 0.43 to 0.47 s against about 0.36.** Three quarters are Python: some 1,200 calls in the store and 600 in the engines, for each rank and step. No line has over 3% of a store's time, except the write.
-  A rank costs its store about seven reads and writes a step, of which four are heartbeats, and four tiles. Only fewer of those would help, which is a change of the protocol.
+  A rank costs its store about seven reads and writes a step, of which four are heartbeats, and four tiles. Only fewer of those would help, which is a change of the protocol. [A later account](many-small-ranks.md) found that neither is a large part.
 
 **A host's first run of the target costs 11.4 s.** Its memory is slow to come, so only 9% of the stores' pages were huge ones, against 83% in the next run, and they never become so later.
 The time average also ran apart from its engine, most likely because its first page faults counted as long tasks, and it stays apart. Its job took 3.2 s in place of 1.7. On the Xeon, small pages alone cost 7%.
