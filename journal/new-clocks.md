@@ -31,7 +31,7 @@ The prototype changed one function. Three things turned up when we tried the rul
 
 ## What stays
 
-- Within a run, every put's time now counts ([8013](bugs/8013-a-clock-goes-back-in-skipped-steps.md)). Across a restart, only the times of the steps that the analysis is given are compared.
+- Within a run, every put's time now counts ([8013](bugs/8013-a-clock-goes-back-in-skipped-steps.md)). Across a restart it counts too, unless the old run was killed before it could tell.
 - A scan that takes in an average goes on. `since` is then that of the average, and the `reason` of the first value says that the other scans go on.
 - `derivative` still refuses a slope against a time that may have been a stray (874, 1725). That needs no state, and costs one step.
 - A tentative state that 0.7.0 saved is skipped as the list is read, and its folder stays. The state beside it goes on, and its next value names the step that was left out.

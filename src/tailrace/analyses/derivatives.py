@@ -17,7 +17,8 @@ def derivative(x: VirtualArray, *, order: int = 1) -> VirtualArray:
     """The change since the previous used step, divided by the simulation time between the two.
 
     Integers and booleans give float64, and float16 gives float32. The first step is `warmup`, and a
-    step whose time is not later than the previous one is `failed`. A higher `order` is that derivative of
+    step whose time is not later than the previous one is `failed`. So is one if an unused step between the
+    two went back behind the previous time. A higher `order` is that derivative of
     the polynomial through the last `order + 1` used steps, however they are spaced. So is a derivative
     of a derivative. Where `x` mixes a derivative with other changing values, uneven times fail the step.
     """

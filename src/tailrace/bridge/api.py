@@ -8,7 +8,7 @@ import threading
 from collections.abc import Callable, Mapping, Sequence
 from dataclasses import dataclass
 from functools import partial
-from math import isfinite
+from math import inf, isfinite
 from numbers import Integral
 from operator import index
 from time import perf_counter, thread_time
@@ -36,6 +36,7 @@ from tailrace.protocol.arrays import assembly
 from tailrace.protocol.arrays.declaration import Block
 from tailrace.protocol.arrays.shifts import Shift
 from tailrace.protocol.control import endings
+from tailrace.protocol.control.jobs import Rise
 from tailrace.protocol.control.steering import SteeringValue
 from tailrace.protocol.state.legs import NO_LEG
 from tailrace.protocol.wire.documents import PUT_TIMEOUT_S
@@ -310,7 +311,7 @@ class Bridge:
                 goes_back = False
                 if self.rank == 0 and time is not None and isfinite(timestamp):
                     if goes_back := timestamp < self._shortcut.latest_time:
-                        machine.reversals.add(step)
+                        machine.reversals.add(Rise(step, timestamp, self._shortcut.latest_time < inf))
                     self._shortcut.latest_time = timestamp
                 receipt, reservation = machine.begin(checkpoint)
                 given = checked

@@ -65,7 +65,7 @@ class Rest:
         self._bulk = [self._channels[link] for link in self._links.open_bulk_links]
         self._queues = tuple(channel.queue for channel in (self._primary, *self._bulk))
         self.checkpoints, self._count = machine.checkpoints, machine.ticks // TIMEOUTS.beat
-        self._went_back = machine.reversals.up_to(machine.position)
+        self._rise = machine.reversals.up_to(machine.position)
         self._prepared: dict[int, Prepared] = {}
 
     @property
@@ -84,7 +84,7 @@ class Rest:
             channel = self._channels[self._links.link_for(copy)]
             head: Payload = frames.head(copy, len(payload))
             if not isinstance(copy, TileCopy):
-                time_at, head = bytes(head).rindex(TIME.pack(pi)), memoryview(bytearray(head))
+                time_at, head = bytes(head).index(TIME.pack(pi)), memoryview(bytearray(head))
                 time = head[time_at:]
             segments += channel.segments(head, payload, delays_s[channel is not self._primary])
         self._prepared[step] = Prepared(
@@ -131,7 +131,7 @@ class Rest:
             machine = self._machine
             if shift or machine.checkpoints is not self.checkpoints or machine.irregular_step == step:
                 return False
-            if machine.reversals.up_to(step) != self._went_back:
+            if machine.reversals.up_to(step) != self._rise:
                 return False
             TIME.pack_into(prepared.time, 0, time)
         if (is_launched := _sender.launch(prepared.frames)) and reservation.tasks:

@@ -62,6 +62,8 @@ class RankShell(Shell[Rank]):
         `put` only copies, and leaves the rest of its work to the background thread.
         """
         self.shortcut = Shortcut(machine.handoff, self.postponed)
+        if machine.join.rank == 0:  # Its first finite time begins a `Rise`, as one that goes back does.
+            self.shortcut.latest_time = inf
         self.is_stopping = False
         self._starvation = StarvationDetector()
         self._holds_gil = False

@@ -455,6 +455,7 @@ class Rank(Machine):
             failure,
             self.stall_s,
             self._awaits_commit,
+            self.reversals.up_to(self.handoff.collected) if self.closing else None,
         )
 
     @property

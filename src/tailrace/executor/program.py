@@ -42,7 +42,8 @@ CALL     (function, *constants), called with the constants and then the inputs, 
 ALWAYS   the same, but called with ABSENT inputs too
 PIECE    (array, dtype, box, narrowed, summary, lists, column, lag), as in `Read`, but with a plain tuple
          for a `SummarySpec`. The lag of a static array is None.
-TIMESTAMP (lag,): the simulation's time at that step. ("before", lag): the latest other time before it, or NaN
+TIMESTAMP (lag,): the simulation's time at that step. ("rise", lag): that step's `Rise`, or None
+         ("before", lag): `intervals.doubtful_time` for the interval that ends at that step
          ("shift", lag): how far the simulation's window has moved at that step
 STEPS    (lag,): the step's number, and those of the accepted steps before it, back to that lag at least
 RECALL   (slot, formula of the initial value): one chunk of the state before the step. The inputs are those

@@ -26,6 +26,7 @@ from tailrace.executor.engine import _flow, scan
 from tailrace.executor.engine.flow import Tables, ViewRule, Wiring
 from tailrace.executor.engine.landings import Starts
 from tailrace.executor.engine.translating import CodeOrders
+from tailrace.executor.kernels import intervals
 from tailrace.executor.kernels.elementwise import same
 from tailrace.executor.kernels.reducers import contiguous
 from tailrace.executor.kernels.scanning import Pending, Scannable
@@ -944,10 +945,13 @@ class Runner:
     def _of_timestamp(self, wanted: object, now: Timestamp) -> Any:
         if wanted == "shift":
             return now.shift
+        if wanted == "rise":
+            return now.rise
         if wanted != "before":
             return np.float64(now.time)
-        others = [step for step, time in self._times.items() if step < now.step and time != now.time]
-        return np.float64(self._times[max(others)] if others else np.nan)
+        earlier = sorted(step for step in self._times if step < now.step)
+        times = [self._times[step] for step in earlier]
+        return intervals.doubtful_time(times or [np.nan], max(earlier, default=now.step), now.rise)
 
     def _shard(self, step: _Step, task: _Task, time: float, shift: Shift, *chunks: Any) -> None:
         self._rest_on_own_imports(step)

@@ -685,6 +685,8 @@ class Store(Machine):
         elif key.kind is not m.Kind.PIECE:
             self._needs_review = True
         self._ranks.note(item.copy)
+        if isinstance(item.copy, m.EndMarkerCopy):
+            self._timestamps.note_rise(item.copy.rise)
         if key.kind is m.Kind.RESULT:
             self._results.added(item)
         elif isinstance(item.copy, m.TimestampCopy):

@@ -82,12 +82,55 @@ def test_only_a_finite_time_of_an_unused_step_ends_an_average_across_legs(
     assert ["went back at step 3" in result.reason for result in results] == [since == 4, False]
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="bug 8013")
-def test_an_average_sees_a_clock_that_goes_back_in_a_step_that_it_is_not_given_at_a_restart(cluster, client):
-    job = submit(client, lambda u: tailrace.time_average(u[::2]))
-    times = [3.0, 4.0, 5.0, 0.0, 7.0]
-    results_of(cluster, job, range(4), time=times.__getitem__)
-    assert results_of(cluster, job, [4], time=times.__getitem__)[-1].since == 4
+AT_THE_END, AT_THE_START, BEFORE_A_CHECKPOINT = (range(4), [4]), (range(3), [3, 4]), (range(5), [4])
+"""The steps of a run and of its restart, named by where step 3 lies."""
+
+
+def restarted(cluster, client, analysis, runs, unused_time, saved_in=None):
+    """The result of step 4, of a job that asks only for even steps. So no other step sends its time."""
+
+    def recipe(arrays):
+        return {"x": analysis(arrays["u"][::2, 0])}
+
+    job, times, parent = client.submit(recipe, "edge"), [3.0, 4.0, 5.0, unused_time, 7.0], None
+    for steps in runs:
+        if parent and saved_in:
+            list(job.latest().results("x", timeout=30))
+            job.save(saved_in)
+            job.cancel()
+            job = client.submit(recipe, "edge", resume=saved_in)
+        with bridge_at(cluster.address, steps[0], follows=parent) as bridge:
+            for step in steps:
+                assert step % 2 or bridge.wait_for_analysis(60)
+                bridge.put({"u": np.zeros(2)}, times[step], checkpoint=step == runs[1][0] - 1).wait(60)
+        parent = bridge.id
+    (result,) = job.latest().results("x", timeout=30)
+    return result
+
+
+@pytest.mark.parametrize(("unused_time", "since"), [(0.0, 4), (6.0, 0)])
+@pytest.mark.parametrize("is_saved", [False, True])
+@pytest.mark.parametrize("runs", [AT_THE_END, AT_THE_START, BEFORE_A_CHECKPOINT])
+def test_an_average_sees_a_clock_that_goes_back_in_a_step_that_it_is_not_given_at_a_restart(
+    cluster, client, tmp_path, runs, is_saved, unused_time, since
+):
+    result = restarted(cluster, client, tailrace.time_average, runs, unused_time, is_saved and tmp_path)
+    assert (result.step, result.since, "went back at step 3" in result.reason) == (4, since, since == 4)
+
+
+@pytest.mark.parametrize(
+    ("runs", "unused_time", "status"),
+    [
+        (AT_THE_START, 6.0, "ok"),
+        (AT_THE_START, 0.0, "failed"),
+        pytest.param(
+            *(AT_THE_END, 0.0, "failed"),
+            marks=pytest.mark.xfail(strict=True, raises=AssertionError, reason="bug 8013"),
+        ),
+    ],
+)
+def test_a_derivative_sees_such_a_clock_too(cluster, client, runs, unused_time, status):
+    assert restarted(cluster, client, tailrace.derivative, runs, unused_time).status == status
 
 
 @pytest.mark.xfail(strict=True, raises=AssertionError, reason="bug 8023")

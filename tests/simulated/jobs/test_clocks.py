@@ -8,6 +8,7 @@ import pytest
 import tailrace
 from tailrace.executor import packing
 from tailrace.executor.kernels import logs
+from tailrace.protocol.control.jobs import Rise
 from tailrace.scheduler.placement import memory_plan
 from tests.simulated import campaign
 from tests.simulated.borders import Borders
@@ -86,7 +87,7 @@ def test_an_average_of_every_second_step_begins_anew_wherever_the_time_went_back
         step = run.position
         times[run, step] = run.clock + step
         if step != run.stop and times[run, step] < times.get((run, step - 1), -np.inf):
-            run.nodes[0].machine.reversals.add(step)
+            run.nodes[0].machine.reversals.add(Rise(step, times[run, step]))
             reversals.add(step)
         put(run)
 

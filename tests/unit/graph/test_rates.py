@@ -72,6 +72,28 @@ def test_nor_does_such_a_slope_reach_a_state_or_come_from_a_large_field():
         assert [result.value for result in results if result.status == "ok"] == pytest.approx([1] * 4)
 
 
+@pytest.mark.parametrize("order", [1, 2])
+@pytest.mark.parametrize("cells", [1, 1 << 18], ids=["small", "large"])
+@pytest.mark.parametrize("is_of_mean", [False, True])
+@pytest.mark.parametrize(("unused", "fails"), [((0, 1), True), ((8.5, 7), False), ((np.nan, 8), False)])
+def test_a_derivative_takes_no_slope_across_a_new_clock_that_begins_in_an_unused_step(
+    order, cells, is_of_mean, unused, fails
+):
+    """A solver that rejects a step and tries a shorter one goes back too, but never behind the last used."""
+
+    def analyses(arrays):
+        x = arrays["x"][::3]
+        x = x.mean(axis=1).apply(float, shape=(), dtype=float) if is_of_mean else x
+        return {"rate": derivative(x, order=order)}
+
+    times = [*range(7), *unused, *range(9, 22)]
+    results = evaluate(analyses, {"x": np.arange(22.0)[:, None] ** order * np.ones(cells)}, times)["rate"]
+    spanning = [result for result in results if 9 <= result.step < 9 + 3 * order]
+    assert {result.status == "ok" for result in spanning} == {not fails}
+    assert ("went back to 0 in a step between 6 and 9" in spanning[0].reason) == fails
+    assert np.allclose(results[-1].value, order)
+
+
 def test_a_new_clock_has_a_slope_from_its_second_step():
     sim = Simulation({"x": np.arange(6.0)[:, None]}, times=[5, 6, 7, 0, 1, 2])
     assert [result.status for result in sim.run(derivative(sim["x"]))][3:] == ["failed", "ok", "ok"]

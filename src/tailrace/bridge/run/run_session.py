@@ -14,7 +14,7 @@ from tailrace.bridge.run.catch_up import next_held_step
 from tailrace.bridge.run.links import Links
 from tailrace.bridge.run.voter import Voter
 from tailrace.protocol.control.endings import EndReason
-from tailrace.protocol.control.jobs import MOST_STEPS
+from tailrace.protocol.control.jobs import MOST_STEPS, Rise
 from tailrace.protocol.control.progress_report import NO_REVISION
 from tailrace.protocol.control.room_votes import NOT_OFFERED, RoomVotes
 from tailrace.protocol.control.run_state import Schedule
@@ -44,6 +44,8 @@ class SolverState(NamedTuple):
     failure: EndReason
     stall_s: float
     awaits_commit: bool
+    rise: Rise | None = None
+    """As in `EndMarkerCopy`, once the rank is closing."""
 
 
 class RunSession:
@@ -421,7 +423,8 @@ class RunSession:
         """
         self.sent_end_marker = True
         key = m.Key(m.Kind.END_MARKER, solver.position, self._rank)
-        end_marker = m.EndMarkerCopy(key, solver.failure, self._outbox.refusals_of(self._outbox.refusals))
+        refusals = self._outbox.refusals_of(self._outbox.refusals)
+        end_marker = m.EndMarkerCopy(key, solver.failure, refusals, solver.rise)
         self._outbox.abandon()
         self._static_copies.clear()
         self._add(end_marker, b"")

@@ -16,8 +16,10 @@ from typing import Any, NamedTuple, TypeAlias
 import numpy as np
 from numpy.typing import NDArray
 
+from tailrace.executor.kernels.intervals import doubtful_time
 from tailrace.executor.packing import APART_BYTES
 from tailrace.executor.program import ABSENT
+from tailrace.protocol.control.jobs import Rise
 from tailrace.protocol.state.coverage import MOST_FAILED
 
 SEGMENT_SHARE = 1 / 16
@@ -165,13 +167,15 @@ def remember_time(
     return state._replace(time_before=known[-1 - len(_times(state.segments))])
 
 
-def time_turned_from(lag: int, stride: int, past: LagState | None, steps: tuple[int, ...]) -> np.float64:
-    """The time that came before that of the step `lag` steps ago, if that one went back. Otherwise NaN."""
+def time_turned_from(
+    lag: int, stride: int, past: LagState | None, steps: tuple[int, ...], rise: Rise | None = None
+) -> np.float64:
+    """The `doubtful_time` of the interval that starts `lag` steps ago. `rise` is that of its end."""
     times = [time for segment in _earlier(stride, past, steps) for time in segment]
-    if past is None or lag > len(times) or (start := times[-lag]) is ABSENT:
+    if past is None or lag > len(times) or times[-lag] is ABSENT:
         return np.float64(nan)
-    others = [time for time in (nan, past.time_before, *times[:-lag]) if time is not ABSENT and time != start]
-    return np.float64(others[-1] if others[-1] > start else nan)
+    known = [time for time in (past.time_before, *times[: len(times) + 1 - lag]) if time is not ABSENT]
+    return doubtful_time(known, past.last, rise)
 
 
 class WindowState(NamedTuple):

@@ -27,7 +27,10 @@ class LagRange(NamedTuple):
 
 
 class _TimeBefore(Field):
-    """The time that came before a step's own, or NaN. It takes neither a longer lease nor a slot of state."""
+    """A time that casts doubt on an interval which starts at a step, or NaN. `intervals` says which.
+
+    It takes neither a longer lease nor a slot of state.
+    """
 
     edges = ()
     dtype = TIME.dtype
@@ -37,8 +40,13 @@ class _TimeBefore(Field):
         if TIME.view().is_carried(graph, lag):
             past = TIME.history(graph, SCALAR, lag)
             details = (histories.time_turned_from, lag, graph.stride)
-            return graph.add(CALL, details, [past, graph.step_numbers(1)], self.dtype.itemsize)
-        return graph.add(TIMESTAMP, ("before", lag), (), self.dtype.itemsize, ANYWHERE)
+            # If the interval's end is carried too, its own step has failed for any rise, and carried nothing.
+            is_end_at_hand = lag == 1 or not TIME.view().is_carried(graph, lag - 1)
+            inputs = [past, graph.step_numbers(1)]
+            if is_end_at_hand:
+                inputs.append(graph.add(TIMESTAMP, ("rise", lag - 1), (), self.dtype.itemsize, ANYWHERE))
+            return graph.add(CALL, details, inputs, self.dtype.itemsize)
+        return graph.add(TIMESTAMP, ("before", lag - 1), (), self.dtype.itemsize, ANYWHERE)
 
 
 _TIME_BEFORE = _TimeBefore()

@@ -17,7 +17,7 @@ from msgspec.structs import replace
 from tailrace.protocol.control.jobs import StateMap, Timestamp
 from tailrace.protocol.control.placement import RESUMED, Watermark
 from tailrace.protocol.state.coverage import Coverage
-from tailrace.protocol.state.snapshots import RestoreSource, Times, joined_remarks
+from tailrace.protocol.state.snapshots import RestoreSource, Snapshot, Times, joined_remarks
 
 F = TypeVar("F", bound=Callable[..., Any])
 
@@ -44,9 +44,11 @@ def reversal(watermark: Watermark, past: RestoreSource | None, now: Timestamp | 
         last_step, latest, coverage = origin.state_version, origin.times.last, past.covering(coverage)
     if coverage.went_back is not None or now is None:
         return coverage.went_back
-    if last_step is not None and now.went_back is not None and 0 <= last_step < now.went_back:
-        return now.went_back
     # The first rank knows nothing of the times of an earlier run.
+    if (rise := now.rise) and last_step is not None and 0 <= last_step < rise.step:
+        is_behind = latest is not None and rise.undercuts(last_step, latest)
+        if rise.is_reversal or is_behind:
+            return rise.step
     return now.step if latest is not None and isfinite(now.time) and now.time < latest else None
 
 
@@ -72,6 +74,14 @@ def after_first_step(watermark: Watermark, states: StateMap, step: int, time: fl
         remark, coverage = f"starts afresh, {cause}", Coverage()
     times = Times(time, time) if isfinite(time) else Times()
     return replace(watermark, state_version=step, since=step, times=times, remark=remark, coverage=coverage)
+
+
+def with_unseen_reversal(state: Snapshot, went_back: int | None) -> Snapshot:
+    """Notes a step of the state's run whose time went back, if a restart from the state would follow it."""
+    if went_back is None or state.coverage.went_back is not None:
+        return state
+    is_between = state.state_version < went_back < state.step
+    return replace(state, coverage=state.coverage._replace(went_back=went_back)) if is_between else state
 
 
 def after_failure(watermark: Watermark, turn: int) -> Watermark:

@@ -5,7 +5,7 @@ import sys
 from collections.abc import Iterable, Iterator, Mapping, Sequence
 from functools import cached_property, lru_cache
 from itertools import zip_longest
-from typing import Any, Literal, TypeAlias
+from typing import Any, Literal, NamedTuple, TypeAlias
 
 import numpy as np
 from msgspec import Struct, msgpack
@@ -61,6 +61,19 @@ class Steps(Struct, frozen=True, array_like=True):
         return range(low + (self.start - low) % self.stride, min(high, self.stop), self.stride)
 
 
+class Rise(NamedTuple):
+    """The put since which the simulation's time has not gone back. Skipped steps count too."""
+
+    step: int
+    time: float
+    is_reversal: bool = True
+    """Otherwise it has the first time that these ranks were given, and they know of none before."""
+
+    def undercuts(self, step: int, time: float) -> bool:
+        """Whether the clock has been behind that step's time since that step."""
+        return step < self.step and self.time < time
+
+
 class Timestamp(Message):
     """The simulation time of a step."""
 
@@ -69,7 +82,7 @@ class Timestamp(Message):
     checkpoints: tuple[int, ...] = ()
     shift: Shift = ()
     is_irregular: bool = False
-    went_back: int | None = None
+    rise: Rise | None = None
     """These four are as in `TimestampCopy`."""
 
 

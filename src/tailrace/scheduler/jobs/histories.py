@@ -9,7 +9,7 @@ from typing import NamedTuple
 
 from msgspec.structs import replace
 
-from tailrace.protocol.control import job_records
+from tailrace.protocol.control import clocks, job_records
 from tailrace.protocol.control.job_records import JobVersion, Span
 from tailrace.protocol.control.jobs import FOREVER
 from tailrace.protocol.control.placement import RESUMED, JobEntry, Pipeline, Watermark
@@ -139,7 +139,11 @@ class Histories:
         is_bounded = (run and run.id == job.run) or watermark.state_version == RESUMED
         end = self.end_of_run(job) if is_bounded else FOREVER
         states = restore_sources.states_of(job, pipeline, replace(watermark, step=min(watermark.step, end)))
-        return iter(self._over_gaps(states, self._registry.table.versions[job.version]))
+        version, progress = self._registry.table.versions[job.version], self._registry.admission.progress
+        known = [leg.clock for leg in self._registry.table.history(version).segments if leg.run == job.run]
+        known += [progress.clock] if run and run.id == job.run and progress and progress.clock else []
+        went_back = max(filter(None, (clock.went_back for clock in known)), default=None)
+        return iter(self._over_gaps((clocks.with_unseen_reversal(own, went_back) for own in states), version))
 
     def _over_gaps(self, states: Iterable[Snapshot], version: JobVersion) -> list[Snapshot]:
         """As `job_records.over_gaps`, for all the versions that have carried on from one another."""

@@ -4,7 +4,7 @@ from math import isfinite
 
 from msgspec.structs import replace
 
-from tailrace.protocol.control.jobs import Timestamp
+from tailrace.protocol.control.jobs import Rise, Timestamp
 from tailrace.protocol.control.placement import Pipeline
 from tailrace.protocol.control.run_state import Schedule
 from tailrace.protocol.state.snapshots import Clock, Moment
@@ -12,9 +12,7 @@ from tailrace.protocol.wire.messages import TimestampCopy
 
 
 def timestamp_of(copy: TimestampCopy) -> Timestamp:
-    return Timestamp(
-        copy.key.step, copy.time, copy.checkpoints, copy.shift, copy.is_irregular, copy.went_back
-    )
+    return Timestamp(copy.key.step, copy.time, copy.checkpoints, copy.shift, copy.is_irregular, copy.rise)
 
 
 class Timestamps:
@@ -42,6 +40,11 @@ class Timestamps:
         irregular_step = timestamp.step if timestamp.is_irregular else None
         clock = self.clock.merge(Clock(checkpoints, times, irregular_step=irregular_step))
         self.clock = replace(clock, is_blank=not clock.times)
+        self.note_rise(timestamp.rise)
+
+    def note_rise(self, rise: Rise | None) -> None:
+        if rise and rise.is_reversal and rise.step > (self.clock.went_back or 0):
+            self.clock = replace(self.clock, went_back=rise.step)
 
     def clear(self, *, new_run: bool) -> None:
         """Forgets the timestamps, which the root sends again in each epoch."""

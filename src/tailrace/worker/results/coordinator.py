@@ -57,9 +57,8 @@ def _noting_failure(watermark: Watermark, step: int) -> Watermark:
     """Lists the step if it has made no state, for the lags of a job that goes on from the state before."""
     coverage = watermark.coverage
     has_failed = watermark.state_version != step
-    return replace(
-        watermark, coverage=coverage.with_failed([step]) if has_failed else coverage._replace(failed=())
-    )
+    coverage = coverage.with_failed([step]) if has_failed else coverage._replace(failed=(), went_back=None)
+    return replace(watermark, coverage=coverage)
 
 
 def _noting_gap(watermark: Watermark, step: int, stride: int) -> Watermark:

@@ -9,7 +9,7 @@ from tailrace.protocol.arrays import particles
 from tailrace.protocol.arrays.shifts import Shift
 from tailrace.protocol.arrays.summaries import SummarySpec
 from tailrace.protocol.control.endings import NO_REASON, EndReason
-from tailrace.protocol.control.jobs import Part, ResultStatus
+from tailrace.protocol.control.jobs import Part, ResultStatus, Rise
 from tailrace.protocol.control.placement import Watermark
 from tailrace.protocol.control.room_votes import Refusal
 from tailrace.protocol.control.steering import Numbers
@@ -103,8 +103,7 @@ class TimestampCopy(ItemCopy):
     shift: Shift = ()
     is_irregular: bool = False
     """Whether the step is the one of `Clock.irregular_step`."""
-    went_back: int | None = None
-    """The last step up to this one whose time was behind the time before it. Skipped steps count too."""
+    rise: Rise | None = None
 
 
 class EndMarkerCopy(ItemCopy):
@@ -112,6 +111,8 @@ class EndMarkerCopy(ItemCopy):
     """The error that made the rank close."""
     refusals: tuple[Refusal, ...] = ()
     """The rank's latest ones, which go on counting after it has left."""
+    rise: Rise | None = None
+    """The first rank's last. It may have begun after the last step that had a timestamp."""
 
 
 class ResultCopy(ItemCopy):
