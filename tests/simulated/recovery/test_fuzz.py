@@ -133,7 +133,7 @@ def fuzz(seed, rounds, poses_as_a_rank):
         kinds = FROM_RANKS + FROM_ANALYSTS if poses_as_a_rank else FROM_ANALYSTS
         fuzzer.tell(worker, fuzzer.message(kinds), rng.randbytes(rng.choice([0, 8])))
         request = fuzzer.message(TO_SCHEDULERS if poses_as_a_rank else TO_SCHEDULERS[1:-1])
-        if request != m.Cancel(100):
+        if not (isinstance(request, m.Cancel) and request.job == 100):
             fuzzer.tell(SCHEDULER, request, rng.choice([b"", b"junk"]))
         if number % 4 == 0:
             job = 1000 + 10 * number
