@@ -18,9 +18,9 @@ def derivative(x: VirtualArray, *, order: int = 1) -> VirtualArray:
 
     Integers and booleans give float64, and float16 gives float32. The first step is `warmup`, and a
     step whose time is not later than the previous one is `failed`. So is one if an unused step between the
-    two went back behind the previous time. A higher `order` is that derivative of
-    the polynomial through the last `order + 1` used steps, however they are spaced. So is a derivative
-    of a derivative. Where `x` mixes a derivative with other changing values, uneven times fail the step.
+    two went back behind the previous time. A higher `order` is that derivative of the polynomial through
+    the last `order + 1` used steps, however they are spaced. So is a derivative of a derivative.
+    Where `x` mixes a derivative with other changing values, uneven times fail the step.
     """
     require_numbers("derivative", x)
     if x.static:
