@@ -456,9 +456,8 @@ class RankShell(Shell[Rank]):
             )
             ready: list[Ready] = []
             is_settled = not (self._starvation.has_lacked_gil or self._has_long_task)
-            for step, reservation in session.routine_steps(
-                position, max(self._steps_a_rest, session.unheard_steps)
-            ):
+            most = max(self._steps_a_rest, session.most_unheard_steps)
+            for step, reservation in session.routine_steps(position, most):
                 if habit := self._habits.get(reservation.cut):
                     rest.prepare(step, reservation, habit.orders, habit.pauses_s)
                     if is_settled and (own := rest.ready(step, habit)):

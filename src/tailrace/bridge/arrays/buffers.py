@@ -330,7 +330,7 @@ class Buffers:
 
         The steps that will be put before the rank next wakes are near.
         """
-        near = (self.reserved[step] for step in sorted(self.reserved)[: max(NEAR_STEPS, unheard_steps + 1)])
+        near = (self.reserved[step] for step in sorted(self.reserved)[: max(NEAR_STEPS, unheard_steps)])
         lacking = [reservation for reservation in near if not reservation.claims]
         while lacking and (self.pool.idle or self.pool.size_bytes >= LATE_BYTES):
             lacking.pop(0).claim_buffer()

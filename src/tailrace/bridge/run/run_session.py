@@ -103,9 +103,12 @@ class RunSession:
         return self.sent_end_marker and not self._outbox.entries
 
     @property
-    def unheard_steps(self) -> int:
-        """How many steps the rank expects to put before its next schedule."""
-        return 1 + (standing.stop - standing.start if (standing := self.voter.standing) else 0)
+    def most_unheard_steps(self) -> int:
+        """How many steps the rank may well put before its next schedule.
+
+        That comes with the first offer beyond a standing vote, which is sometimes a step later than usual.
+        """
+        return 2 + standing.stop - standing.start if (standing := self.voter.standing) else 1
 
     @property
     def _is_up_to_date(self) -> bool:
@@ -225,7 +228,7 @@ class RunSession:
             self.voter.stand(self.schedule, solver.position, room)
             self._may_stand = self.voter.owes_vote
         if not leaving:
-            buffers.stock(self.unheard_steps)
+            buffers.stock(self.most_unheard_steps)
         if deferred_task := buffers.deferred_task:
             # A rank that leaves has no votes to miss, and at its exit could not start a thread.
             self._machine.delegate(deferred_task, is_long=buffers.is_task_long and not leaving)
