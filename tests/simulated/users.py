@@ -21,6 +21,7 @@ from tailrace.protocol.state_machine import SCHEDULER, Machine
 from tailrace.protocol.timeouts import TIMEOUTS
 from tailrace.protocol.wire import documents, fragments
 from tailrace.protocol.wire import messages as m
+from tailrace.simd import _native
 from tests.checker.judge import RunningSum
 from tests.checker.records import Closed, Got, Put, RankLog, Reading
 from tests.simulated import particles
@@ -31,6 +32,14 @@ TURN_ROUNDS = 8
 DTYPE = "int64"
 """That of the array "x". Its values and their sums are exact in float64 too."""
 HAS_PARTICLES = False
+
+
+def finished_tiles(reservation, orders, step, rank):
+    """A simulated rank has no thread for its sums and no gates, so it makes them at once."""
+    tiles = reservation.tiles(orders, step, rank)
+    for task in reservation.tasks:
+        _native.run_task(task)
+    return tiles
 
 
 def length(rank):
@@ -307,7 +316,7 @@ class Simulation:
                 )
                 self.with_particles.add((rank, step))
                 reservation.copy_particles({"e": own}, limits)
-            node.machine.finish(step, step / 2, reservation.tiles(orders, step, rank))
+            node.machine.finish(step, step / 2, finished_tiles(reservation, orders, step, rank))
             if self.waits and rank not in self.hasty:
                 node.machine.outbox.awaited = step
         if self.holds_gil and node.alive:

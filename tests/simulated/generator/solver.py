@@ -14,6 +14,7 @@ from tests.simulated import particles
 from tests.simulated.generator.analyses import LENGTH, MOST_STEPS, PLACES, TOKENS
 from tests.simulated.generator.features import numbers
 from tests.simulated.generator.record import Put, Run
+from tests.simulated.users import finished_tiles
 
 PATIENCE_S = 120
 CALM_STEPS = 4
@@ -76,7 +77,7 @@ class Ranks:
                 )
                 rows = particles.by_rank(len(self.nodes), step, put.token)[rank]
                 reservation.copy_particles({"e": rows}, limits)
-            machine.finish(step, put.time, reservation.tiles(orders, step, rank))
+            machine.finish(step, put.time, finished_tiles(reservation, orders, step, rank))
             if waits:
                 machine.outbox.awaited = step
         self.world.flush_soon(self.nodes[rank])
