@@ -52,6 +52,7 @@ Each bug has [an entry of its own](bugs/INDEX.md), and designs that lost lie bes
 | [pump.md](pump.md) | Who reads a store's links, and what is left of its Python? |
 | [grants.md](grants.md) | How does a worker keep a full link's queue short, at no cost to a calm one? |
 | [budget.md](budget.md) | How much may a worker grant on a path whose round trip changes, and that others share? |
+| [one-control.md](one-control.md) | Can one simple control replace the budget, the turns and the windows? |
 | [grants-on-real-links.md](grants-on-real-links.md) | Do grants and quick suspicion hold on separate machines? |
 | [where-the-time-goes.md](where-the-time-goes.md) | At full size, how long is each phase of a step beside its limit, and why are the last machines last? |
 | [full-links.md](full-links.md) | How do small messages and commits get past bulk data on a full link? |

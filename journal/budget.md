@@ -12,6 +12,8 @@
 
 ## The rule
 
+The wall clock, the limit of 100 ms and the windows [have since gone](one-control.md).
+
 `worker/ingest/budget.py` has it. A budget is 1.25 round trips of the rate, and a part of the queue.
 
 - **The round trip is measured,** from a grant to its first byte. It counts as at least 20 ms, and as at most 100 ms more than TCP's least. A worker below 5 MB/s may add the time of 512 kB, up to half a second.

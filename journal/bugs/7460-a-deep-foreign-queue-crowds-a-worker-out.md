@@ -22,6 +22,13 @@ links-trial.py DIRECTORY --mbit 100 --machines a --ranks 32 --processes 1 --step
 A lull may add only 100 ms to the round trip, or the time of 512 kB. Behind a longer queue a worker thus gets under 1 MB for each round trip, which here was about 3 MB/s.
 0.7.0 had no such limit for a worker as a whole, only a window for each rank. The limit bounds the queue if the workers' clocks disagree: see [the budget](../budget.md).
 
+That limit [has gone](../one-control.md), and the case gained little: 2.8 to 3.9 MB/s of the 4.8 that it needs, against 3.1 before. So it was not the whole cause.
+The full queue also drops the worker's packets, and TCP then takes about two round trips over a grant. A budget holds only 1.25 of the quickest.
+
+## What did not work
+
+A budget of 1.5 or 2 round trips gave 3.0 to 4.9 MB/s, and lengthens the queue on every long path. Grants of whole bodies with no budget gave 4.5 and 4.8, but made an alert 2 to 5 s late on a slow link with a deep queue.
+
 ## Test
 
-`test_faster_workers_are_not_crowded_out_by_another_programs_deep_queue` in `tests/unit/worker/test_path_budget.py` is an expected failure. Its workers use half of the hop.
+`test_workers_keep_their_rate_where_another_programs_queue_also_drops_their_packets` in `tests/unit/worker/test_path_budget.py` is an expected failure. The earlier one, whose hop drops nothing, now passes.

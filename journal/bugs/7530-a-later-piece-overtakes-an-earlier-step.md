@@ -1,6 +1,6 @@
 # 7530: A later step's piece overtakes the last piece of an earlier step
 
-State: open. Harm: slow. Found by the reviewer of changed tests, a model. It came with the fix of [7230](7230-grants-starve-behind-anothers-queue.md).
+State: fixed. Harm: slow. Found by the reviewer of changed tests, a model. It came with the fix of [7230](7230-grants-starve-behind-anothers-queue.md).
 
 ## How it showed
 
@@ -13,8 +13,12 @@ This comes from reading. A budget is divided among three bodies, so the last pie
 
 ## Fix
 
-There is none. Dividing the budget only among the bodies of the earliest step might do, and was not tried.
+The share of a rank with an earlier step grows with what it brings, and later steps wait for a moment while it does. A rank that is slow by itself is still overtaken, on purpose.
 
 ## Test
 
-The case with four ranks of `test_an_earlier_step_goes_first`, in `tests/unit/worker/test_grants.py`, is expected to fail.
+`test_an_earlier_step_goes_first` in `tests/unit/worker/test_grants.py` passes with 3 to 16 ranks. `test_an_earlier_step_goes_first_on_a_long_path_too` has 50 ms.
+
+## Cost
+
+On a long path TCP starts slowly, so a large share can lie unused in a rank's socket. That [cost a tenth of the bytes](../one-control.md#shares) on one shaped link, and nothing that showed on separate machines.

@@ -1,6 +1,6 @@
 # 8033: The budget misjudges a path that has become longer, and clocks that differ
 
-State: open. Harm: promise. Found by the reader of the journal, a model.
+State: fixed. Harm: promise. Found by the reader of the journal, a model.
 
 ## How it showed
 
@@ -12,8 +12,13 @@ A worker cannot tell a longer path from other workers' queue. It measures the pa
 
 ## Fix
 
-None was tried. TCP's own round trip under load might serve instead.
+Workers time their lulls by a clock of their own. Each heartbeat to a peer carries it, and a worker follows whichever is furthest ahead. So a lull may now measure any round trip up to 0.4 s.
+With 200 ms added to a path of 100 MB/s, two workers took in 74 MB/s over the next seconds, where 0.8.0 took in 8. [The design](../one-control.md) has the runs.
 
 ## Test
 
-`test_workers_fill_a_hop_that_has_become_much_longer` and `test_the_queue_stays_short_although_the_workers_clocks_differ` in `tests/unit/worker/test_path_budget.py` are expected failures. The first uses 4% of its hop, and the second queues 156 ms.
+`test_workers_fill_a_hop_that_has_become_much_longer` and `test_the_queue_stays_short_although_the_workers_clocks_differ` in `tests/unit/worker/test_path_budget.py`. In the second, the workers exchange heartbeats for 4 s before the flood.
+
+## Cost
+
+A heartbeat between workers has 9 more bytes. Two clusters that share a hop no longer share their lulls, so each takes the other's queue for the path, up to 0.4 s. That was not measured.

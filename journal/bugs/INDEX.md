@@ -2,7 +2,7 @@
 
 This page is generated. [The README](README.md) explains it.
 
-## Open: 50
+## Open: 48
 
 | Number | Bug | Harm |
 |---|---|---|
@@ -22,7 +22,6 @@ This page is generated. [The README](README.md) explains it.
 | [7460](7460-a-deep-foreign-queue-crowds-a-worker-out.md) | Another program's deep queue crowds a worker out | promise |
 | [7461](7461-a-starved-machine-is-excused-as-it-returns.md) | A starved machine is excused during the repair that its own return begins | stops |
 | [7481](7481-window-never-fills-on-a-slow-link.md) | A window or a spectrum never fills on a link that is too slow | promise |
-| [7530](7530-a-later-piece-overtakes-an-earlier-step.md) | A later step's piece overtakes the last piece of an earlier step | slow |
 | [7531](7531-a-lone-busy-worker-that-keeps-up-loses-its-work.md) | A worker that alone is busy loses its work although it keeps up | slow |
 | [8005](8005-ranks-with-particles-hand-in-no-step.md) | Ranks that declare particles hand a new cluster no held step | promise |
 | [8014](8014-undecided-restart-hides-rows-unsaid.md) | An undecided restart of a recipe without states hides rows, and no result says why | promise |
@@ -35,7 +34,6 @@ This page is generated. [The README](README.md) explains it.
 | [8030](8030-calm-workers-wait-for-a-starved-majority.md) | If most workers are starved, the calm ones wait for them | stops |
 | [8031](8031-balance-moves-ranks-off-equal-workers.md) | The balance moves ranks off workers that are as good as the others | promise |
 | [8032](8032-lately-busy-worker-loses-its-work-in-a-pause.md) | A worker that was busy and then pauses for 3 s loses its work | promise |
-| [8033](8033-budget-misjudges-a-longer-path.md) | The budget misjudges a path that has become longer, and clocks that differ | promise |
 | [8034](8034-slow-summaries-delay-elements.md) | A slow reader of summaries delays other jobs' elements | promise |
 | [8035](8035-damaged-links-are-called-an-overload.md) | Damage on all the ranks' links gives no result, and the status blames an overload | promise |
 | [8039](8039-long-analysis-delays-its-engine.md) | A long built-in analysis delays its neighbours for its first two steps | promise |
@@ -113,7 +111,7 @@ This page is generated. [The README](README.md) explains it.
 | [8954](8954-give-up-discards-steps-that-the-ranks-held.md) | `give-up` discards steps that only the ranks held | lost |
 | [9105](9105-rooms-for-particles-exceed-the-worker.md) | The third priority that reads particles is refused on any worker | stops |
 
-## Fixed: 1355
+## Fixed: 1357
 
 | Number | Bug | Harm |
 |---|---|---|
@@ -1331,6 +1329,7 @@ This page is generated. [The README](README.md) explains it.
 | [7480](7480-lower-job-turns-sums-into-elements.md) | A lower job turns a higher one's sums into elements, and costs it steps | promise |
 | [7500](7500-a-thinned-alert-delays-elements.md) | An alert that reads every n-th step delays the other analyses | speed |
 | [7501](7501-lower-summaries-delay-a-higher-job.md) | A slow lower job that reads only summaries delays a higher job | promise |
+| [7530](7530-a-later-piece-overtakes-an-earlier-step.md) | A later step's piece overtakes the last piece of an earlier step | slow |
 | [7540](7540-paused-workers-are-given-up-for-a-new-cluster.md) | Paused workers' states are given up for a new cluster | lost |
 | [8001](8001-a-paused-clusters-dict-is-given-up.md) | A paused cluster's dict is given up for a new cluster without a job | lost |
 | [8004](8004-a-lower-recipe-lacks-accepted-steps.md) | After an orderly SIGTERM, a lower recipe lacks accepted steps | lost |
@@ -1344,6 +1343,7 @@ This page is generated. [The README](README.md) explains it.
 | [8020](8020-errors-cover-too-seldom-at-a-stop.md) | Errors cover the truth too seldom at a stop | wrong |
 | [8021](8021-powers-in-sums.md) | `np.power` in a sum differs from NumPy at the ends of the range | wrong |
 | [8027](8027-killed-schedulers-cancel-an-innocent-job.md) | Four killed schedulers get an innocent job cancelled | lost |
+| [8033](8033-budget-misjudges-a-longer-path.md) | The budget misjudges a path that has become longer, and clocks that differ | promise |
 | [8036](8036-many-blocks-overrun-put.md) | Many blocks overrun the bound on `put` | promise |
 | [8037](8037-a-used-process-fails-steps-for-memory.md) | A used process fails accepted steps that a new one would finish | lost |
 | [8040](8040-a-worker-passes-its-planned-limit.md) | A worker passes its planned limit while the translator runs | promise |

@@ -84,7 +84,7 @@ class Connection(asyncio.BufferedProtocol):
         self.turn = Turn()
         """The place in the pump's order of the payload that is coming."""
         self.asks: Callable[[Connection], None] | None = None
-        """It is called when the peer has begun a body that needs a further grant."""
+        """It is called while the peer is in the middle of a payload, unless its grant is unlimited."""
         self.shared: Callable[[int, int], memoryview] | None = None
         """Set it before `adopt` if the peer leaves payloads in shared memory. See `FrameReader`."""
         self.may_lend: Callable[[Payload], bool] | None = None
@@ -93,7 +93,7 @@ class Connection(asyncio.BufferedProtocol):
         """Set it at the accepting end to have analysts put through to workers."""
         self.dials_gateway = False
         """Set it before `open`, whose address is then the scheduler's, and whose name a worker's."""
-        self._held = self._is_paused = False
+        self._held = self._is_paused = self._awaits_grant = False
         self._pumped_bytes: int | None = None
         """While the pump has the link: how much of the body `traffic` has counted."""
         self._listener: Listener | None = listener
@@ -114,6 +114,8 @@ class Connection(asyncio.BufferedProtocol):
         self._backed_up = False
         self._queue: list[Payload] = []
         """The parts of the frames that wait for `drain`."""
+        self._drained_bytes: int | None = None
+        """The total of the parts that have left the queue, if this end obeys grants."""
         self._unsent: list[Payload] = []
         """What has been drained, or is to be sent again, and waits for room in the transport."""
         self._latest: dict[type[Message], Message] = {}
@@ -153,7 +155,7 @@ class Connection(asyncio.BufferedProtocol):
         self.traffic.messages_out += 1
         self._queue.append(frames.head(message, len(payload), offset))
         if payload and offset == frames.INLINE:
-            self._queue.append(payload)
+            self._queue.append(payload if self._drained_bytes is None else memoryview(payload))
 
     def send_latest(self, message: Message) -> None:
         """Like `send`, but replaces an unsent message of the same kind, so that these never pile up."""
@@ -169,7 +171,9 @@ class Connection(asyncio.BufferedProtocol):
             self._queue_latest()
         elif self._latest and not self._timer:
             self._timer = asyncio.get_running_loop().call_later(TICK_S, self._drain_again)
-        if not self._tls:
+        if self._drained_bytes is not None:
+            self._drain_granted()
+        elif not self._tls:
             self._unsent += self._queue
             self._queue.clear()
         while self._queue and self._tls and self._tls.is_ready:
@@ -206,11 +210,6 @@ class Connection(asyncio.BufferedProtocol):
         return self._listener is not None and (is_unannounced or not self.proven)
 
     @property
-    def is_in_transfer(self) -> bool:
-        """Whether a payload has partly come over the network."""
-        return self.token is not None and self._reader is not None and self._reader.unfilled is not None
-
-    @property
     def has_payload(self) -> bool:
         """For `allocate` to ask: whether the payload has come over the network with its message."""
         return bool(self._inner_readers) and cast(FrameReader, self._inner_readers[0]).has_payload
@@ -223,20 +222,17 @@ class Connection(asyncio.BufferedProtocol):
     def taken_bytes(self) -> int:
         return self._segments.taken_bytes if self._segments else 0
 
-    @property
-    def round_trip_s(self) -> float:
-        return 0.0 if self._is_closing() else sockets.round_trip_s(self._socket)
+    def use_grants(self, asks: Callable[["Connection"], None]) -> None:
+        """Has large payloads wait for grants, both ways. Each end calls it before it sends anything."""
+        self.asks, self._drained_bytes = asks, 0
+        if self._segments:
+            self._segments.granted = 0
 
     def grant(self, total_bytes: int) -> None:
-        """Lets a rank send this many bytes of bodies on the link, counted from its beginning."""
+        """Lets the peer send this many bytes of bodies on the link, counted from its beginning."""
         if self._segments and self._segments.granted != total_bytes:
             self._segments.granted, self._segments.owes_header = total_bytes, True
             self.drain()
-
-    def limit_window(self, bytes_per_s: float) -> None:
-        """Keeps a peer that can send at this rate from filling the network's queues."""
-        if not self._is_closing():
-            sockets.limit_window(self._socket, bytes_per_s)
 
     @property
     def is_unanswered(self) -> bool:
@@ -347,9 +343,9 @@ class Connection(asyncio.BufferedProtocol):
             self._give_up(str(error))
         except ClusterError as error:
             self._give_up(str(error))
-        if self._segments and (self._segments.owes_header or self._tls):
+        if self._segments and (self._segments.owes_header or self._tls or self._awaits_grant):
             self.drain()
-        if self.asks and self._segments and self._segments.asked_bytes > self._segments.granted:
+        if self.asks and self._segments and self._segments.is_asking:
             self.asks(self)
         if self._is_paused or (self.pump and self._segments and self._segments.unfilled):
             self._choose_reader()
@@ -431,6 +427,8 @@ class Connection(asyncio.BufferedProtocol):
             self._tls = Tls(token, name, self._inner_readers[0], self._unsent, dialled=self._dialled)
             self._inner_readers.append(self._tls)
         self._segments = Segments(keys, self._inner_readers[-1], self._unsent)
+        if self.asks:
+            self._segments.granted = 0
         return self._segments
 
     def _begin(self, reader: Reader) -> None:
@@ -459,6 +457,27 @@ class Connection(asyncio.BufferedProtocol):
             )
         else:
             self.fail("the peer did not finish the handshake")
+
+    def _drain_granted(self) -> None:
+        """Cuts a large payload where the peer's grant ends, so that this end's own grants can still pass."""
+        assert self._segments and self._drained_bytes is not None
+        count = 0
+        for part in self._queue:  # Payloads are views. A message needs no grant, since it is the request.
+            if isinstance(part, memoryview) and (self._awaits_grant or len(part) > segments.COPIED_BYTES):
+                room_bytes = self._segments.peers_grant - self._drained_bytes
+                if room_bytes > 0:  # A smaller cut would be joined to its message, which `publish` forbids.
+                    room_bytes = max(room_bytes, segments.COPIED_BYTES + 1)
+                self._awaits_grant = room_bytes < len(part)
+                if self._awaits_grant:
+                    if room_bytes > 0:
+                        self._unsent.append(part[:room_bytes])
+                        self._queue[count] = part[room_bytes:]
+                        self._drained_bytes += room_bytes
+                    break
+            self._unsent.append(part)
+            self._drained_bytes += len(part)
+            count += 1
+        del self._queue[:count]
 
     def _write(self, bodies: list[Payload], delay_s: float) -> None:
         assert self._transport

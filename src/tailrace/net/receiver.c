@@ -324,6 +324,12 @@ static PyObject *landed(PyObject *Py_UNUSED(module), PyObject *capsule) {
     return PyLong_FromUnsignedLong(__atomic_load_n(&stream->incoming.landed_bytes, __ATOMIC_RELAXED));
 }
 
+static PyObject *granted(PyObject *Py_UNUSED(module), PyObject *capsule) {
+    Stream *stream;
+    if (!as_stream(capsule, &stream)) return NULL;
+    return PyLong_FromUnsignedLongLong(stream->incoming.latest.serial ? stream->incoming.latest.granted : 0);
+}
+
 /* No thread may know of the job any more. */
 static void free_job(Pump *pump, Job *job) {
     if (job->fd >= 0) {
@@ -505,6 +511,7 @@ static PyMethodDef methods[] = {
      "the peer's counts of received and damaged segments."},
     {"add", add, METH_VARARGS, "add(stream, stretch): tags the next stretch of a large body."},
     {"landed", landed, METH_O, "landed(stream): how many bytes of the large body have come."},
+    {"granted", granted, METH_O, "granted(stream): the grant in the peer's latest header, or 0 before the first."},
     {"start", start, METH_NOARGS,
      "Returns a new pump, and a descriptor that is readable when a job is finished. Both end with the last reference."},
     {"fill", fill, METH_VARARGS,

@@ -57,11 +57,13 @@ from tailrace.protocol.wire.messages import (
     Died,
     Dismissed,
     Got,
+    Hello,
     ItemCopy,
     Join,
     Kind,
     Leading,
     Padding,
+    PeerChannel,
     Poll,
     Probe,
     RankStatus,
@@ -332,6 +334,8 @@ class _StoreShell(Shell[Store]):
 
     def received(self, link: Link, message: Message, payload: Payload) -> None:
         if type(message) is Beat:  # Whatever comes of it can wait for the next flush, or else the tick's.
+            if message.shared_s:
+                self._intake.grants.budget.hear_clock(message.shared_s)
             self.machine.deliver(link, message, payload)
             return
         self._has_stirred |= type(message) not in _PERIODIC
@@ -388,6 +392,8 @@ class _StoreShell(Shell[Store]):
             self.follow_contact()
         if isinstance(message, Attach) and message.bulk:
             self._intake.attach(link)
+        elif isinstance(message, Hello) and message.channel is not PeerChannel.CONTROL:
+            self.connections[link].use_grants(self._intake.hear_request)
         elif isinstance(message, Attach):
             self.connections[link].make_control_link()
             self.watch_peers_machine(link)
@@ -472,11 +478,16 @@ class _StoreShell(Shell[Store]):
             to.send(message, payload)
         elif isinstance(message, Schedule):
             to.send_latest(message)
+        elif isinstance(message, Beat) and message.sent_at is not None:
+            to.send_latest(replace(message, shared_s=self._intake.grants.budget.shared_s))
         elif isinstance(message, Beat):
             to.send_latest(replace(message, intake_s=self._intake.slowest_s))
         elif isinstance(message, Blob | ItemCopy | StateCopies) and self._may_lend(payload):
             to.may_lend = self._may_lend
             to.send(message, payload)
+        elif isinstance(message, Hello) and message.channel is not PeerChannel.CONTROL:
+            to.use_grants(self._intake.hear_request)
+            to.send(message)
         elif isinstance(message, Order):
             self._priorities[link] = memory_shares.priority_of(message, self.machine.view.placement)
             to.send(message, payload)
@@ -543,10 +554,11 @@ class _StoreShell(Shell[Store]):
         self._has_stirred = False
         for connection in self.connections.values() if self.pump.is_busy else ():
             connection.count_pumped()
-        self._intake.tick(self._link_timer.bytes_per_s)
+        self._intake.tick()
         self._step_timer.tick(time.monotonic(), self.machine.view)
         self._meter.tick()
         self.follow_contact()
+        self.machine.waiting_links = self._intake.waiting_workers()
         self.machine.hopeless_links = {link for link, made in self.connections.items() if made.is_hopeless}
         super().tick()
         if self.machine.ticks % TIMEOUTS.beat == 0 or not self.machine.timings.stages:

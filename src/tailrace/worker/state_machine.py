@@ -83,6 +83,8 @@ class Store(Machine):
         """How long this worker takes over a step. The shell measures and sets it."""
         self.phase_ticks = 0
         """Added to `ticks`, it gives a count that all workers share. The shell sets it by the wall clock."""
+        self.waiting_links: Set[Link] = frozenset()
+        """Those on which another worker waits for this one's grant."""
         self.hopeless_links: Set[Link] = frozenset()
         """The links on which every try comes damaged. The shell sets it before each tick."""
         self.refusal = ""
@@ -282,6 +284,7 @@ class Store(Machine):
         controls = self._control_links.attached.keys() & heard
         has_piece = any(map(self._ranks.owns, heard - controls))
         self._peers.watch_damage(self.hopeless_links)
+        self._peers.excuse(self.waiting_links)
         is_repairing = self.view.is_sealed or not self.view.run_state.complete
         self.excuses = self._lateness.sift(
             self.excuses, self.view.placement.members, is_repairing=is_repairing

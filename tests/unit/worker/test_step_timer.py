@@ -10,14 +10,12 @@ import pytest
 
 from tailrace.net.activity import Work
 from tailrace.net.connection import Traffic
-from tailrace.net.pump import Turn
-from tailrace.net.sockets import QUEUE_S
 from tailrace.protocol.control.placement import NO_SPEED, Member, Placement
 from tailrace.protocol.control.run_state import RunState, Schedule
 from tailrace.protocol.control.step_timings import LINK
 from tailrace.protocol.wire.messages import Key, Kind
 from tailrace.worker.execution.task_timer import TaskTimer
-from tailrace.worker.ingest.intake import AT_ONCE, BEST_BYTES_PER_S, LARGE_BYTES, Intake
+from tailrace.worker.ingest.intake import Intake
 from tailrace.worker.ingest.link_timer import LinkTimer
 from tailrace.worker.step_timer import StepTimer
 from tailrace.worker.view import View
@@ -26,22 +24,13 @@ PIECE_BYTES, RANKS, TICKS_A_STEP = 10_000_000, 10, 50
 
 
 class Socket:
-    is_in_transfer = is_hopeless = has_payload = False
-    turn, limit_bytes_per_s = Turn(), inf
+    is_hopeless = has_payload = False
 
     def __init__(self):
-        self.traffic, self.is_read, self.heard, self.asks = Traffic(), True, False, None
-
-    @property
-    def held(self):
-        """Beside the other links, one with the least window brings next to nothing."""
-        return self.limit_bytes_per_s == 0 or not self.is_read
+        self.traffic, self.held, self.heard = Traffic(), False, False
 
     def hold(self, held):
-        self.is_read = not held
-
-    def limit_window(self, bytes_per_s):
-        self.limit_bytes_per_s = bytes_per_s
+        self.held = held
 
 
 class Worker:
@@ -81,7 +70,7 @@ class Worker:
             self.intake.begin(rank, Key(Kind.PIECE, self.steps, rank), PIECE_BYTES)
         for moment in range(10 * TICKS_A_STEP):
             if moment % 10 == 0:
-                self.intake.tick(self.link_timer.bytes_per_s)
+                self.intake.tick()
                 self.step_timer.tick(self.now, self.view)
                 self.summary = self.step_timer.summary(self.view).stages[LINK]
             self.now += 0.01
@@ -100,10 +89,9 @@ class Worker:
         return [self.step() for _ in range(4)][-1]
 
 
-def test_pieces_take_turns_on_a_slow_link_and_it_stays_full():
+def test_a_slow_link_is_timed_and_tested():
     worker = Worker(link=25e6)
     took_s = worker.settle()
-    assert took_s[AT_ONCE - 1] < 1.5
     assert took_s[-1] == pytest.approx(4, rel=0.03)
     timing = worker.timing
     assert (timing.period_s, timing.own_s) == pytest.approx((5, 4), rel=0.03)
@@ -199,21 +187,11 @@ def test_a_fast_link_is_never_tested():
     assert (worker.tests, worker.link_timer.bytes_per_s) == (0, inf)
 
 
-def test_an_earlier_step_goes_first_and_a_closed_link_gives_up_its_turn():
-    worker = Worker(link=25e6)
-    for rank in range(AT_ONCE + 1):
-        worker.intake.begin(rank, Key(Kind.PIECE, 7 if rank < AT_ONCE else 6, rank), PIECE_BYTES)
-    assert [rank for rank, socket in worker.sockets.items() if socket.held] == [AT_ONCE - 1]
-    del worker.sockets[0]
-    worker.intake.tick(inf)
-    assert not any(socket.held for socket in worker.sockets.values())
-
-
 def test_nothing_is_read_into_a_buffer_until_it_is_ready():
     async def receive():
         worker, ready = Worker(link=25e6), asyncio.Future()
         worker.intake.hold_until(0, ready)
-        worker.intake.tick(inf)
+        worker.intake.tick()
         assert worker.sockets[0].held
         ready.set_result(None)
         await asyncio.sleep(0)
@@ -225,11 +203,24 @@ def test_nothing_is_read_into_a_buffer_until_it_is_ready():
 @pytest.mark.parametrize("is_hopeless", [False, True])
 def test_a_link_that_waits_for_a_grant_counts_as_heard_unless_it_damages_every_try(is_hopeless):
     async def wait():
-        link = mock.Mock(asked_bytes=PIECE_BYTES, taken_bytes=0, round_trip_s=0, is_hopeless=is_hopeless)
+        link = mock.Mock(asked_bytes=PIECE_BYTES, taken_bytes=0, is_hopeless=is_hopeless)
         link.heard, intake = False, Intake({0: link})
         intake.attach(0)
-        intake.tick(inf)
+        intake.tick()
         assert link.heard != is_hopeless
+
+    asyncio.run(wait())
+
+
+def test_a_worker_that_waits_for_a_grant_is_excused_but_does_not_count_as_heard():
+    """Any link that is heard shows that its worker lives."""
+
+    async def wait():
+        link = mock.Mock(asked_bytes=PIECE_BYTES, taken_bytes=0, is_hopeless=False, heard=False)
+        intake = Intake({7: link})
+        intake.hear_request(link)
+        intake.tick()
+        assert (intake.waiting_workers(), link.heard) == ({7}, False)
 
     asyncio.run(wait())
 
@@ -242,54 +233,6 @@ def test_a_rank_of_an_earlier_run_is_not_named_as_the_slowest():
     worker.view.ranks = []
     worker.settle()
     assert worker.timing.slowest_rank is None
-
-
-@pytest.mark.parametrize("size_bytes", [PIECE_BYTES, LARGE_BYTES - 1])
-@pytest.mark.parametrize("link", [5e6, 25e6])
-def test_the_senders_together_may_have_no_more_under_way_than_the_link_carries(link, size_bytes):
-    worker = Worker(link=link)
-    for rank in range(RANKS):
-        worker.intake.begin(rank, Key(Kind.PIECE, 0, rank), size_bytes)
-    for _ in range(12):
-        worker.now += 0.1
-        for socket in (flowing := [socket for socket in worker.sockets.values() if not socket.held]):
-            socket.traffic.bytes_in += round(0.1 * link / len(flowing))
-        worker.intake.tick(link)
-    assert sum(socket.limit_bytes_per_s for socket in worker.sockets.values()) == pytest.approx(
-        link, rel=0.01
-    )
-    assert all((socket.limit_bytes_per_s == 0) == socket.held for socket in worker.sockets.values())
-
-
-def test_a_piece_gets_its_share_of_the_rate_as_soon_as_its_turn_comes():
-    worker = Worker(link=25e6)
-    for rank in range(AT_ONCE + 1):
-        worker.intake.begin(rank, Key(Kind.PIECE, 0, rank), PIECE_BYTES)
-    assert worker.sockets[AT_ONCE].limit_bytes_per_s == 0
-    worker.intake.end(0)
-    assert worker.sockets[AT_ONCE].limit_bytes_per_s == BEST_BYTES_PER_S / AT_ONCE
-
-
-def test_the_window_of_a_link_that_obeys_grants_holds_the_whole_budget():
-    worker = Worker(link=25e6)
-    for rank, socket in worker.sockets.items():
-        socket.asks = worker.intake.grants.ask
-        worker.intake.begin(rank, Key(Kind.PIECE, 0, rank), PIECE_BYTES)
-    for _ in range(20):
-        worker.now += 0.1
-        worker.intake.tick(25e6)
-    least_window_bytes = min(socket.limit_bytes_per_s for socket in worker.sockets.values()) * QUEUE_S
-    assert round(least_window_bytes) >= worker.intake.grants.budget.full_bytes
-
-
-def test_a_state_that_is_on_its_way_is_limited_by_the_capacity_of_the_link_once_that_is_known():
-    worker = Worker(link=25e6)
-    state = worker.sockets[0]
-    state.is_in_transfer, state.limit_bytes_per_s = True, None
-    worker.intake.tick(inf)
-    assert state.limit_bytes_per_s is None
-    worker.intake.tick(25e6)
-    assert state.limit_bytes_per_s == 25e6
 
 
 class Tasks:

@@ -119,7 +119,7 @@ class Segments(Reader):
         self.unconfirmed: deque[Payload] = deque()
         """The bodies that the peer may yet ask for, oldest first."""
         self.granted = UNLIMITED
-        """How many bytes of bodies the peer may send in all, if it is a rank."""
+        """How many bytes of bodies the peer may send in all, if it is a rank or a worker."""
         self.is_hopeless = False
         self.coming_bytes = 0
         """The size of the body that is coming, if its header has."""
@@ -154,8 +154,18 @@ class Segments(Reader):
 
     @property
     def asked_bytes(self) -> int:
-        """The same once the body that is coming is whole."""
-        return self._received_bytes + self.coming_bytes
+        """The same once the body that is coming is whole, and the payload that it belongs to."""
+        return self._received_bytes + max(self.coming_bytes, len(self._reader.unfilled or b""))
+
+    @property
+    def is_asking(self) -> bool:
+        """Whether the peer is in the middle of a payload, and has no unlimited grant."""
+        return self.granted != UNLIMITED and self.asked_bytes > self._received_bytes
+
+    @property
+    def peers_grant(self) -> int:
+        """How many bytes of bodies this end may send in all. It is 0 until the peer has sent a header."""
+        return _receiver.granted(self.stream)
 
     def publish(self, word: memoryview, size_bytes: int) -> None:
         """Call it when the buffer of a large payload is chosen. The pump counts its bytes in the word."""

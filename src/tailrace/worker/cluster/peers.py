@@ -149,6 +149,10 @@ class Peers:
             >= (TIMEOUTS.stall if self._serves(self.workers[link]) else TIMEOUTS.suspect)
         ]
 
+    def excuse(self, waiting: Set[Link]) -> None:
+        """These links have not stalled: their heartbeats lie behind a payload that waits for a grant."""
+        self._silent |= dict.fromkeys(waiting & self._silent.keys(), 0)
+
     def watch_damage(self, hopeless: Set[Link]) -> None:
         """Notes the links that are silent because of damage. One that closes in that state stays noted."""
         garbled = self._reachability.garbled

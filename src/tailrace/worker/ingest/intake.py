@@ -1,32 +1,18 @@
-"""The pieces that are on their way to a worker: how fast they come, and which come first.
-
-Large ones come a few at a time, so that tasks start on the first while the rest still come. More are let in
-whenever those few do not fill the link. The highest priority goes first, and then the earliest step.
-
-Their senders, ranks and workers alike, may have only as much under way as keeps the link busy. Any more would
-lie in the network's queues, in front of summaries, partial results and heartbeats. TCP's windows see to that
-on a calm link, and grants on a full one (`grants.py`).
-"""
+"""The pieces that are on their way to a worker: how fast they come, and when `grants.py` looks at them."""
 
 import asyncio
 from collections import deque
-from collections.abc import Callable, Iterable, Mapping
-from heapq import nsmallest
-from math import inf
+from collections.abc import Callable, Mapping
 from time import monotonic
 from typing import NamedTuple
 
 from tailrace.net.connection import Connection
-from tailrace.net.sockets import QUEUE_S
 from tailrace.net.stream.parsing import READ_BYTES
 from tailrace.protocol.state_machine import Link
 from tailrace.protocol.wire.messages import Key
 from tailrace.worker.ingest.grants import POLL_S, Grants
 
 LARGE_BYTES = 4 << 20
-AT_ONCE = 3
-FILLED_SHARE = 0.75
-"""The link counts as filled while it carries this share of its capacity."""
 BEST_BYTES_PER_S = 4e9
 """About the most that a store takes in while its executors work."""
 
@@ -58,20 +44,11 @@ class Intake:
         """The longest that a piece has taken lately, and its rank."""
         self._connections, self._clock, self._working_s = connections, clock, working_s
         self._arrivals: dict[Link, _Arrival] = {}
-        self._in_line: dict[Link, tuple[int, int]] = {}
-        """The large pieces, each with its place in the order."""
-        self._first: set[Link] = set()
-        """Those of them whose turn it is. The others get the least window."""
         self._unready: set[Link] = set()
         self._is_granting = False
-        self._at_once = AT_ONCE
-        self._bytes_per_s = BEST_BYTES_PER_S
-        """The rate at which pieces have come lately. It only halves in a tick, so a pause costs little."""
         self._took_s: deque[float] = deque(maxlen=1)
         self._ended_bytes = self._small_bytes = 0
         self._ended_s = self._busy_since = 0.0
-        self._completed = False
-        """Whether a large piece has been completed since the last tick."""
         self._at_last_tick = (0, 0.0, working_s())
 
     @property
@@ -97,22 +74,23 @@ class Intake:
 
     def attach(self, link: Link) -> None:
         """The link has turned out to be a rank's bulk link."""
-        self._connections[link].asks = self._hear_request
-        self.grants.add(self._connections[link])
+        self._connections[link].asks = self.hear_request
+        self.grants.add_rank(self._connections[link])
+        self._grant_soon()
+
+    def hear_request(self, connection: Connection) -> None:
+        self.grants.ask(connection)
+        self._grant_soon()
 
     def begin(self, link: Link, key: Key, size_bytes: int) -> None:
-        """The link's `turn` must be that of the piece."""
         connection = self._connections[link]
         if size_bytes <= READ_BYTES or connection.has_payload:
             self._small_bytes += size_bytes
             return
         now = self._clock()
         if not self._arrivals:
-            self._busy_since, self._completed = now, True
+            self._busy_since = now
         self._arrivals[link] = _Arrival(key, size_bytes, connection, now, connection.traffic.bytes_in)
-        if size_bytes >= LARGE_BYTES:
-            self._in_line[link] = (-connection.turn.priority, key.step)
-            self._limit_windows(self._take_turns() | {link})
 
     def hold_until(self, link: Link, ready: asyncio.Future[None]) -> None:
         """Reads nothing from the link, whatever it is bringing, until its buffer is ready."""
@@ -135,14 +113,8 @@ class Intake:
         if arrival.size_bytes >= LARGE_BYTES:
             self._took_s.append(took_s)
             self.slowest_s = max(self._took_s, default=self.slowest_s)
-            self._completed = True
-            self._limit_windows(self._take_turns())
 
-    def tick(self, link_bytes_per_s: float) -> None:
-        """Adjusts how many large pieces are read at once, so that they fill the link.
-
-        A link of unknown capacity counts as filled while pieces are being completed.
-        """
+    def tick(self) -> None:
         for link in self._arrivals.keys() - self._connections.keys():
             self._forget(link, self._arrivals[link].read_bytes)
         self.grants.keep(self._connections.values())
@@ -154,70 +126,23 @@ class Intake:
         size_bytes, busy_s, working_s = (
             now - then for now, then in zip(self._at_last_tick, before, strict=True)
         )
-        self.grants.watch_calm(size_bytes, busy_s - working_s)
+        self.grants.watch_free(size_bytes, busy_s - working_s)
         self._grant_soon()
-        if link_bytes_per_s == inf:
-            filled = self._completed
-        else:
-            filled = size_bytes >= FILLED_SHARE * link_bytes_per_s * busy_s
-        if filled and busy_s:
-            self._at_once = max(AT_ONCE, self._at_once - 1)
-        elif self._at_once < len(self._arrivals) and not self._unready:
-            self._at_once *= 2
         # These are silent only because of this worker.
-        for connection in (*self.grants.waiting(), *filter(None, map(self._connections.get, self._unready))):
+        unready = filter(None, map(self._connections.get, self._unready))
+        for connection in (*self.grants.waiting(ranks=True), *unready):
             connection.heard = not connection.is_hopeless
-        self._completed = False
-        self._take_turns()
-        if busy_s:
-            self._bytes_per_s = max(size_bytes / busy_s, self._bytes_per_s / 2)
-        self._limit_windows(self._arrivals)
-        if link_bytes_per_s < inf:
-            self._limit_other_windows(link_bytes_per_s)
 
-    def _limit_other_windows(self, link_bytes_per_s: float) -> None:
-        """Divides the link's capacity among states and the like, which may come far faster than pieces."""
-        others = [
-            connection
-            for link, connection in self._connections.items()
-            if connection.is_in_transfer and link not in self._arrivals
-        ]
-        for connection in others:
-            connection.limit_window(link_bytes_per_s / len(others))
-
-    def _limit_windows(self, links: Iterable[Link]) -> None:
-        """Divides the rate among the pieces that do not wait for their turn.
-
-        A link that obeys grants may get the whole budget, so its window must hold that.
-        """
-        share = self._bytes_per_s / max(1, len(self._arrivals) - len(self._in_line) + len(self._first))
-        whole = max(self._bytes_per_s, self.grants.budget.full_bytes / QUEUE_S)
-        for link in links:
-            connection = self._arrivals[link].connection
-            if not self.grants.is_calm and connection.asks:
-                connection.limit_window(whole)
-            else:
-                connection.limit_window(0 if link in self._in_line and link not in self._first else share)
+    def waiting_workers(self) -> set[Link]:
+        """The links on which other workers lack a grant. They have not stalled, but show no life either."""
+        waiting = self.grants.waiting(ranks=False)
+        return {link for link, own in self._connections.items() if own in waiting} if waiting else set()
 
     def _forget(self, link: Link, read_bytes: int) -> None:
         del self._arrivals[link]
-        self._in_line.pop(link, None)
-        self._first.discard(link)
         self._ended_bytes += read_bytes
         if not self._arrivals:
             self._ended_s += self._clock() - self._busy_since
-
-    def _take_turns(self) -> set[Link]:
-        """Returns the links whose turns have begun or ended."""
-        before, self._first = (
-            self._first,
-            set(nsmallest(self._at_once, self._in_line, self._in_line.__getitem__)),
-        )
-        return before ^ self._first
-
-    def _hear_request(self, connection: Connection) -> None:
-        self.grants.ask(connection)
-        self._grant_soon()
 
     def _grant_soon(self, delay_s: float = 0.0) -> None:
         if self.grants.is_busy and not self._is_granting:
@@ -226,5 +151,5 @@ class Intake:
 
     def _grant(self) -> None:
         self._is_granting = False
-        self.grants.advance(self._at_once)
+        self.grants.advance()
         self._grant_soon(POLL_S)

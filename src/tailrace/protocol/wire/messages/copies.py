@@ -194,6 +194,8 @@ class Beat(Message):
     """To a peer: the sender's tick."""
     echo: int | None = None
     """To a peer: its own latest `sent_at`, plus the ticks since that came. The rest is the round trip."""
+    shared_s: float = 0.0
+    """To a peer: the time by the clock on which workers agree for their lulls (`worker/ingest/budget.py`)."""
 
 
 AboutCopies: TypeAlias = AnyCopy | Have | Want | Lack | Split | NoRoom | Got | Beat
