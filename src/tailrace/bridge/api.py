@@ -168,6 +168,8 @@ class Bridge:
         """It makes the simulation's own threads take turns with the next step."""
         self._copying: int | None = None
         """The step that `put` is copying."""
+        self._makes_sums = False
+        """Whether the latest step that was copied has sums."""
         self._refusal: _Refusal | None = None
         """The latest put, if it raised on one of several ranks. The next must then state its step."""
         address = contact.check(address)
@@ -354,7 +356,8 @@ class Bridge:
                 raise
             finally:
                 self._copying = interrupted
-        copied = reservation is not None
+        if copied := reservation is not None:
+            self._makes_sums = cut.has_sums
         del reservation, lent, given  # Their buffers may be wanted for another step while this thread waits.
         if starved:
             shell.catch_up(self._catch_up_s(began))
@@ -369,6 +372,8 @@ class Bridge:
         if starved:  # How late this timer fires shows whether the next put must wait for the thread too.
             shell.send_after(MIN_QUIET_S)
         stall_s = perf_counter() - began
+        if self._makes_sums:
+            shell.note_sums(began + stall_s)
         if stall_s > self._shortcut.worst_stall_s:
             self._shortcut.worst_stall_s = stall_s
         if copied:  # Under overload, the skipped steps would hide what the others cost.

@@ -208,6 +208,9 @@ class RankShell(Shell[Rank]):
         self._holds_gil = self._starvation.was_starved(now, self._due)
         return self._holds_gil
 
+    def note_sums(self, now: float) -> None:
+        self._starvation.note_sums(now)
+
     def note_summed(self) -> None:
         if (session := self.machine.session) and session.voter.owes_vote:
             self.flush_soon()

@@ -133,6 +133,8 @@ class StarvationDetector:
         """The longest that it has slept through one such delay."""
         self._woke_at = 0.0
         self._last_put_at = -inf
+        self._left_sums_at = inf
+        """When the latest put of a rank that sums returned."""
         self._times_file = -1
         self._times_at_waking = ThreadTimes(0.0, 0)
 
@@ -159,6 +161,11 @@ class StarvationDetector:
             self._late_s = self._gil_wait_s = 0.0
             self._last_put_at = self._woke_at = began
 
+    def note_sums(self, now: float) -> None:
+        """Notes that a put returns, on a rank that sums."""
+        self.note_put(now)
+        self._left_sums_at = now
+
     def woke(self, now: float, due: float) -> None:
         asleep_s = overdue_s = max(0.0, now - max(due, self._woke_at))
         if times := self._read_times():
@@ -173,12 +180,15 @@ class StarvationDetector:
     def was_starved(self, now: float, due: float) -> bool:
         """Whether the GIL made the thread late for most of the step that ends now, or there was none.
 
-        A short step does not count, since the native threads sum and send meanwhile.
+        A short step does not count, since the native threads sum and send meanwhile. But a rank that sums can
+        promise only a few steps, which run out if they are shorter than the thread's wait for each turn.
         """
         began = self._last_put_at
-        if now - due > LEAST_GIL_WAIT_S:
+        outruns_votes = began == self._left_sums_at and now - began < sys.getswitchinterval()
+        if now - due > (0 if outruns_votes else LEAST_GIL_WAIT_S):
             self.woke(now, due)
         was_starved = began == -inf or (self.has_lacked_gil and 2 * self._late_s > now - began)
+        was_starved |= outruns_votes and 2 * self._gil_wait_s > now - began
         self.note_put(now)
         return was_starved
 

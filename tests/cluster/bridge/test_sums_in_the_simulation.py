@@ -1,5 +1,6 @@
 """A job with sums changes nothing about the simulation's process."""
 
+import ctypes
 import subprocess
 import sys
 from collections import OrderedDict
@@ -10,6 +11,7 @@ import numpy as np
 import pytest
 
 import tailrace
+from tailrace.bridge.timing import StarvationDetector
 from tailrace.simd import _native
 from tests.system import PATIENCE_S, eventually
 
@@ -157,3 +159,23 @@ def test_a_put_with_sums_runs_in_c_and_its_result_comes_while_the_solver_holds_t
             assert rank.wait(2 * PATIENCE_S) == 0
         finally:
             rank.kill()
+
+
+def test_put_lets_the_thread_vote_if_the_solver_holds_the_gil_for_less_than_the_switch_interval(
+    cluster, client, monkeypatch
+):
+    """Each late waking counts as one for lack of the GIL, and every step as short."""
+    monkeypatch.setattr(StarvationDetector, "_read_times", lambda _: None)
+    monkeypatch.setattr(StarvationDetector, "has_lacked_gil", False)
+    monkeypatch.setattr(sys, "getswitchinterval", lambda: PATIENCE_S)
+    field, turns = np.ones(BLOCK.shape), []
+    with tailrace.Bridge(cluster.address, rank=0, size=1, arrays={"x": BLOCK}) as bridge:
+        client.submit({"mean": client.array("x", timeout=PATIENCE_S).mean(axis=(1, 2))})
+        assert bridge.wait_for_analysis(PATIENCE_S)
+        assert bridge.put({"x": field}, wait=False).nbytes < field.nbytes
+        catch_up = bridge._shell.catch_up
+        monkeypatch.setattr(bridge._shell, "catch_up", lambda limit_s: turns.append(catch_up(limit_s)))
+        for _ in range(20):
+            ctypes.PyDLL(None).usleep(30_000)
+            bridge.put(OrderedDict(x=field), wait=False)
+        assert turns

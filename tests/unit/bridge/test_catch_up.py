@@ -85,9 +85,21 @@ def test_a_thread_that_is_a_second_late_is_waited_for_only_if_it_lacked_the_gil(
     assert detector.was_starved(1.0, due=0.0) == is_starved
 
 
-def test_a_short_step_is_not_waited_for():
-    """The native threads make its sums, and send it."""
+@pytest.mark.parametrize(
+    ("has_sums", "step_s", "awake_s", "is_starved"),
+    [
+        pytest.param(True, 0.004, 0.0, True, id="the step is shorter than the switch interval"),
+        pytest.param(True, 0.015, 0.0, False, id="the thread can vote between longer steps"),
+        pytest.param(False, 0.004, 0.0, False, id="the native thread sends its elements"),
+        pytest.param(True, 0.004, 0.0035, False, id="the thread is busy"),
+    ],
+)
+def test_a_short_step_is_waited_for_only_if_its_rank_sums_and_cannot_vote(
+    has_sums, step_s, awake_s, is_starved
+):
     detector = StarvationDetector()
     detector.was_starved(0.0, due=0.0)
-    detector._read_times = lambda: ThreadTimes(0.0, 4)
-    assert not detector.was_starved(0.015, due=0.0)
+    if has_sums:
+        detector.note_sums(0.0)
+    detector._read_times = lambda: ThreadTimes(awake_s, 4)
+    assert detector.was_starved(step_s, due=0.0) == is_starved
