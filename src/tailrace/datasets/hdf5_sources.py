@@ -2,6 +2,8 @@
 
 import os
 from contextlib import ExitStack
+from importlib.util import find_spec
+from math import prod
 from pathlib import Path
 from typing import Any
 
@@ -19,6 +21,21 @@ def require_whole(array: Any) -> None:
             _require_source(array, mapping)
 
 
+def require_whole_in(path: str, name: str) -> None:
+    """The same for an array that another library has opened. Without h5py, nothing can be checked."""
+    if not (Path(path).is_file() and find_spec("h5py")):
+        return
+    import h5py
+
+    try:
+        file = h5py.File(path)
+    except HDF5_ERRORS:  # It has another format, or is open for writing.
+        return
+    with file:
+        if isinstance(array := file.get(name), h5py.Dataset):
+            require_whole(array)
+
+
 def _require_raw_files(array: Any) -> None:
     left_bytes = array.nbytes
     for name, offset, size_bytes in array.external or ():
@@ -32,8 +49,8 @@ def _require_raw_files(array: Any) -> None:
 def _require_source(array: Any, mapping: Any) -> None:
     import h5py
 
-    if _is_unlimited(mapping.vspace):  # The array then ends where its sources do.
-        return
+    if any("%b" in text.replace("%%", "") for text in (mapping.file_name, mapping.dset_name)):
+        return  # It is a numbered series of sources, and nothing says how many there should be.
     file_name, name = (text.replace("%%", "%") for text in (mapping.file_name, mapping.dset_name))
     what = f"the virtual dataset {array.name!r} has values in {name!r} of {file_name}"
     with ExitStack() as stack:
@@ -42,13 +59,29 @@ def _require_source(array: Any, mapping: Any) -> None:
             source = file[name]
         except HDF5_ERRORS as error:
             raise ValueError(f"{what}, which cannot be opened: {error}") from None
-        is_short = source.size < mapping.vspace.get_select_npoints()
-        if mapping.src_space.get_select_type() == h5py.h5s.SEL_HYPERSLABS:
-            _, last = mapping.src_space.get_select_bounds()
-            is_short |= any(index >= length for index, length in zip(last, source.shape, strict=False))
-        if is_short:
+        if _is_short(source, array, mapping):
             raise ValueError(f"{what}, whose shape {source.shape} is too small for that")
         require_whole(source)
+
+
+def _is_short(source: Any, array: Any, mapping: Any) -> bool:
+    import h5py
+
+    if _is_unlimited(mapping.vspace):  # The array is then as long as its longest source.
+        return _cells_within(mapping.src_space, source.shape) < _cells_within(mapping.vspace, array.shape)
+    if mapping.src_space.get_select_type() == h5py.h5s.SEL_HYPERSLABS:
+        _, last = mapping.src_space.get_select_bounds()
+        if any(index >= length for index, length in zip(last, source.shape, strict=False)):
+            return True
+    return bool(source.size < mapping.vspace.get_select_npoints())
+
+
+def _cells_within(space: Any, shape: tuple[int, ...]) -> int:
+    """How many cells of an array of that shape an unlimited selection has."""
+    return prod(
+        sum(min(block, length - first) for first in range(start, length, stride)[:count])
+        for start, stride, count, block, length in zip(*space.get_regular_hyperslab(), shape, strict=False)
+    )
 
 
 def _is_unlimited(space: Any) -> bool:

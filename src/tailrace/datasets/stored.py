@@ -191,15 +191,17 @@ class _Xarray(Described):
         """Of a series of files, xarray names only the first. The others are in Dask's graph."""
         from xarray.backends import NetCDF4DataStore
 
-        paths = {self.array.encoding.get("source", "")}
-        for task in self.array.data.dask.values() if self.array.chunks else ():
+        places = set()
+        for task in self.array.data.dask.values() if self.array.chunks else [self.array.variable._data]:
             source = getattr(task, "value", task)
             while hasattr(source, "array"):
                 source = source.array
             if isinstance(store := getattr(source, "datastore", None), NetCDF4DataStore):
-                paths.add(store.ds.filepath())
-        for path in sorted(paths):
-            netcdf.require_whole(path)
+                places.add((store.ds.filepath(), posixpath.join(store.ds.path, source.variable_name)))
+        if (named := self.array.encoding.get("source", "")) not in dict(places):
+            places.add((named, str(self.array.name)))
+        for path, name in sorted(places):
+            _require_whole_in(path, name)
 
     @property
     def dtype(self) -> np.dtype[Any]:
@@ -208,6 +210,12 @@ class _Xarray(Described):
 
     def decoded(self, key: tuple[int | slice, ...]) -> NDArray[Any]:
         return _computed(self.array.variable[*key, ...].data)
+
+
+def _require_whole_in(path: str, name: str) -> None:
+    """For a variable of a netCDF file, which is either of the classic format or of HDF5."""
+    netcdf.require_whole(path)
+    hdf5_sources.require_whole_in(path, name)
 
 
 class _NetCDF(Described):
@@ -248,7 +256,8 @@ class _NetCDF(Described):
         return int(chunks[axis]) if isinstance(chunks := self.array.chunking(), list) else 1
 
     def require_whole(self) -> None:
-        netcdf.require_whole(self.array.group().filepath())
+        group = self.array.group()
+        _require_whole_in(group.filepath(), posixpath.join(group.path, self.array.name))
 
     def _raw(self, key: tuple[int | slice, ...]) -> NDArray[Any]:
         variable = self.array

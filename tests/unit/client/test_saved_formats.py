@@ -419,9 +419,43 @@ def test_a_raw_file_of_hdf5_must_be_whole(tmp_path):
         means_in(path)
 
 
-@pytest.mark.xfail(strict=True, raises=pytest.fail.Exception, reason="bug 8619")
-@pytest.mark.parametrize("opener", [netCDF4.Dataset, xr.open_dataset])
+@pytest.mark.parametrize("second_steps", [None, 2, 3])
+def test_so_does_a_virtual_dataset_that_grows_with_its_sources(second_steps, tmp_path):
+    layout, unlimited = h5py.VirtualLayout((3, 4), float, maxshape=(None, 4)), h5py.h5s.UNLIMITED
+    for rank, steps in enumerate([3, second_steps]):
+        source = h5py.VirtualSource(f"{rank}.h5", "u", (3, 2), maxshape=(None, 2))
+        layout[:unlimited, 2 * rank : 2 * rank + 2] = source[:unlimited]
+        if steps:
+            with h5py.File(tmp_path / f"{rank}.h5", "w") as file:
+                file.create_dataset("u", data=np.full((steps, 2), 2.0), maxshape=(None, 2))
+    with h5py.File(path := tmp_path / "joined.h5", "w") as file:
+        file.create_virtual_dataset("u", layout, 0)
+    if second_steps == 3:
+        assert means_in(path) == [2] * 3
+    else:
+        with pytest.raises(ValueError, match=r"virtual dataset '/u' has values in 'u' of 1\.h5"):
+            means_in(path)
+
+
+@pytest.mark.parametrize(
+    "opener",
+    [
+        netCDF4.Dataset,
+        xr.open_dataset,
+        xr.load_dataset,
+        partial(xr.open_dataset, chunks={}),
+    ],
+)
 def test_a_virtual_dataset_needs_its_sources_whichever_library_opens_it(opener, tmp_path):
-    join_virtually(path := tmp_path / "joined.h5", "missing.h5")
-    with opener(path) as file, pytest.raises(ValueError, match="virtual dataset"):
-        tailrace.evaluate(lambda arrays: {"mean": arrays["u"].mean(axis=1)}, {"u": file["u"]})
+    def means():
+        with opener(path) as file:
+            found = tailrace.evaluate(lambda arrays: {"mean": arrays["u"].mean(axis=1)}, {"u": file["u"]})
+        return [result.value for result in found["mean"]]
+
+    with h5py.File(source := tmp_path / "rank.h5", "w") as file:
+        file["u"] = np.full((4, 4), 2.0)
+    join_virtually(path := tmp_path / "joined.h5", source)
+    assert means() == [2] * 3
+    source.unlink()
+    with pytest.raises(ValueError, match="virtual dataset"):
+        means()
