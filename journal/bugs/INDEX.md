@@ -55,7 +55,7 @@ This page is generated. [The README](README.md) explains it.
 | [9403](9403-new-cluster-promotes-an-untried-replacement.md) | A new cluster lets an untried replacement take over | stops |
 | [9602](9602-state-may-not-share-a-factory.md) | A state is refused for the factory of its `defaultdict` | stops |
 
-## Partly fixed: 51
+## Partly fixed: 52
 
 | Number | Bug | Harm |
 |---|---|---|
@@ -110,6 +110,7 @@ This page is generated. [The README](README.md) explains it.
 | [8901](8901-marker-in-a-state-loses-its-identity.md) | `state is UNSET` is silently false | wrong |
 | [8954](8954-give-up-discards-steps-that-the-ranks-held.md) | `give-up` discards steps that only the ranks held | lost |
 | [9105](9105-rooms-for-particles-exceed-the-worker.md) | The third priority that reads particles is refused on any worker | stops |
+| [9401](9401-old-state-goes-on-on-a-single-block.md) | An earlier release's state behind values for each block goes on on a single block | wrong |
 
 ## Fixed: 1357
 
@@ -1463,7 +1464,6 @@ This page is generated. [The README](README.md) explains it.
 | [9305](9305-slurms-time-limit-signals-a-pool-twice.md) | Slurm's time limit signals a pool twice, which kills its recorders | lost |
 | [9306](9306-a-restarted-member-on-a-dead-machine-is-called-finished.md) | A restarted member on a dead machine is called finished | promise |
 | [9307](9307-a-cancel-after-a-lost-home-leaves-a-recording-nameless.md) | A cancel after a home's loss leaves a recording nameless | hole |
-| [9401](9401-old-state-goes-on-on-a-single-block.md) | An earlier release's state behind values for each block goes on on a single block | wrong |
 | [9402](9402-refused-replacement-ends-the-recorder.md) | A replacement that is refused at a restart ends the old recipe's recorder | lost |
 | [9404](9404-recorder-leaves-early-after-a-refused-replacement.md) | After a refused replacement, a recorder leaves without the later legs' rows | lost |
 | [9501](9501-a-step-is-published-again-with-another-value.md) | A step is published again with another value | wrong |
@@ -1472,3 +1472,4 @@ This page is generated. [The README](README.md) explains it.
 | [9701](9701-solver-that-holds-the-gil-skips-steps-with-sums.md) | A solver that holds the GIL skips steps that have sums | promise |
 | [9702](9702-narrowed-sums-exceed-buffer-bytes.md) | Sums of narrowed elements exceed `buffer_bytes` | promise |
 | [9960](9960-no-stand-in-before-the-first-heartbeat.md) | A scheduler that is lost before its first heartbeat is never replaced | stops |
+| [9965](9965-a-sound-state-starts-afresh-for-an-undivided-axis.md) | A sound state starts afresh for an axis that no run divides | lost |

@@ -572,17 +572,31 @@ def peaks_along_rows(step):
     return step.map_blocks(partial(np.max, axis=1, keepdims=True), chunks=(step.chunks[0], 1), dtype=float)
 
 
-@pytest.mark.parametrize("now", [(1, 1), (4, 1)])
+def spectra_of_rows(step):
+    return abs(da.fft.fft(step, axis=1))
+
+
+def peaks_of_tiles(step):
+    return step.map_blocks(partial(np.max, keepdims=True), chunks=(1, 1), dtype=float)
+
+
 @pytest.mark.parametrize(
-    ("before", "analysis", "goes_on"),
+    ("before", "now", "analysis", "goes_on"),
     [
-        ((1, 2), lambda x: x.map(peaks_along_rows).sum(axis=(1, 2)), False),
-        ((2, 1), lambda x: x.map(lambda step: abs(da.fft.fft(step, axis=1)).sum(axis=0)), True),
-        ((1, 2), lambda x: x.map(lambda step: step.sum(axis=1)), True),
+        ((1, 2), (1, 1), lambda x: x.map(peaks_of_tiles).sum(axis=(1, 2)), False),
+        ((2, 1), (1, 1), lambda x: x.map(spectra_of_rows).map(peaks_of_tiles).sum(axis=(1, 2)), False),
+        ((2, 1), (1, 1), lambda x: x.map(spectra_of_rows).sum(axis=1), True),
+        ((1, 2), (1, 1), lambda x: x.map(lambda step: step.sum(axis=1)), True),
+        ((2, 1), (1, 1), lambda x: x.map(peaks_along_rows), True),
+        ((2, 1), (4, 1), lambda x: x.map(peaks_along_rows), True),
+        ((2, 1), (4, 1), lambda x: x.map(peaks_along_rows).sum(axis=2), True),
+        pytest.param(
+            *((1, 2), (1, 1), lambda x: x.map(peaks_along_rows).sum(axis=2), False),
+            marks=pytest.mark.xfail(strict=True, raises=AssertionError, reason="bug 9401"),
+        ),
     ],
-    ids=["values for each block", "an axis that must stay whole", "a plain sum"],
 )
-def test_an_unjudged_state_is_judged_along_each_axis_that_the_restart_leaves_whole(
+def test_an_unjudged_state_starts_afresh_only_if_any_division_gives_values_for_each_block(
     before, now, analysis, goes_on
 ):
     def on(grid, earlier=None):

@@ -7,7 +7,6 @@ Or it takes in the values of single blocks, which `block_values` finds.
 from collections.abc import Mapping, Set
 from contextlib import suppress
 from itertools import product
-from operator import or_
 from typing import NamedTuple
 
 from msgspec.structs import replace
@@ -92,24 +91,22 @@ def by_block(names: Set[str], recognition: Recognition, run: Run) -> dict[str, B
 
 
 def by_block_on_halves(names: Set[str], recognition: Recognition, run: Run) -> dict[str, ByBlock]:
-    """Finds the values for each block that this run cannot show, since it leaves their axis undivided.
+    """For a run on a single block, which shows nothing: what is by block however an earlier run was divided.
 
-    An earlier run may have divided that axis, unless the recipe refuses such blocks.
+    That run has divided some axis, but none whose halves the recipe refuses.
     """
     grids = [layout for layout in run.layouts.values() if not layout.columns]
-    axes = {
-        axis
-        for own in grids
-        for axis, n in enumerate(own.shape)
-        if n > 1 and not own.blocks.starts[:, axis].any()
-    }
-    found = dict.fromkeys(names, ByBlock())
-    for axis in sorted(axes):
+    if any(len(layout.blocks) > 1 for layout in grids):
+        return {}
+    by_axis = []
+    for axis in sorted({axis for layout in grids for axis, n in enumerate(layout.shape) if n > 1}):
         with suppress(Exception, SystemExit):
-            halved, undivided = map(recognition.traced_for, (_undivided(run, halved=axis), _undivided(run)))
-            for name, new in _by_traces(names, halved, undivided, compares_states=False).items():
-                found[name] = ByBlock(*map(or_, found[name], new))
-    return found
+            halved = recognition.traced_for(_undivided(run, halved=axis))
+            by_axis.append(_by_traces(names, halved, recognition.traced_for(run), compares_states=False))
+    return {
+        name: ByBlock(all(found[name].scans for found in by_axis), all(found[name].lags for found in by_axis))
+        for name in (names if by_axis else ())
+    }
 
 
 def _by_traces(
