@@ -73,3 +73,17 @@ Those puts began within 20 ms of each other, in two clusters on the same two cor
 `python -m tests.promises` kept 30 of its 31 checks, at a load of up to 286 on 32 cores. `endings --seed 245690` failed in one of its 31 runs, in which two puts took 0.210 and 0.343 s against the bound of 0.2.
 Nothing was lost or wrong. Other puts of that run took the 0.15 s of a put that waits for its verdict, and the checker measured only 0 and 25 ms of these two without a core.
 That fits [a put whose bridge's thread holds the GIL without a core](7161-the-stopwatch-misses-a-wait-for-a-core.md), and a later trace showed that wait on a crowded core: [7320](7320-a-waiting-put-needs-the-gil-back.md). The failed run itself did not repeat.
+
+## After the refused hand-in of `3622ce58`
+
+[A plug-in](../testers/unsteady.py) delays the product's flushes, renames, polls and starts at random, and the lines of the tests themselves. Plain runs of 228 new and nearby tests found nothing.
+
+| The test | Why it failed | What was done |
+|---|---|---|
+| A steering value that was given up (`test_late_requests.py`) | It cut only the client's open links. The event loop counts whole milliseconds, so a patience of 1 s could end just before the timeout of 1 s. The client then asked again on a new link, and the call succeeded: 4 times in 40 on busy cores. | New links are cut too during that call. None of 40 calls succeeded, and the test still fails without the fix of 6280. |
+| Replaced clusters leave no checkpoints, and two tests of `test_sigterm.py` with the same loop | They took the first skipped step for the end of a retiring cluster's offers. If one offer came late, later steps were still admitted, and the recorder rightly waited for them. One trace had step 78 skipped, and 79 to 87 admitted. | They put until the scheduler has promised no further step. |
+| The first of those | It took the maximum of the saved steps before any was saved. | It waits for the step to be among them. |
+| A copy of a pool's folder | By reading, a draft could vanish during the copy. None did in 3,000 copies. | Drafts are left out. |
+| A lower job that waits for its directory | By reading, the home writes its remark only after it has opened the cluster. | It waits for the remark. |
+
+The mended tests then passed ten times each with the product's delays.

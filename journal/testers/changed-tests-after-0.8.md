@@ -1,0 +1,25 @@
+# The fault tests that their authors changed after 0.8.0
+
+I am the second reader, a model, and wrote none of these changes. A verdict comes from reading unless it names a run. Nobody has checked my own edits, which are the last column.
+
+## From `c074f04e` to `3622ce58`
+
+| The test | The change | As strict? | My edit |
+|---|---|---|---|
+| `simulated/recovery/test_catching_up.py` | Ranks might differ on any published step, at any time. | No. In the one story that needs it, they differ on one step, whose verdict had reached one rank at the loss of power. | Only the steps that differ once the new run has formed are excused. On all others the ranks must agree, as before. |
+| The same | The new scheduler gets a lost timeout. | Yes. The product now needs that consent, and `test_replacement.py` has the case without it. | |
+| `cluster/client/test_resubmitting.py` | A second job keeps the steps coming. | No. It no longer showed that the resubmitted peek gets steps by itself. | The second job is gone. The rank puts only while some job wants a step. |
+| `simulated/recovery/test_recall.py` | Held steps may lack results if the lost workers could have published them. | It is new since 0.8.0, and this follows [9501](../bugs/9501-a-step-is-published-again-with-another-value.md). The missed steps are stated exactly, and every later value must have them. The stricter form is the expected failure of 8954. | |
+| `cluster/worker/test_leaving.py` | It pauses the stand-ins that the placement names. | Yes. Only the wait before the fault has changed. The simulated file of that name only gained tests. | |
+| `simulated/jobs/test_summaries.py` | The expected failure of 521 moved from a slowness of 2.2 to 2.4. | Yes, since 2.2 stays as a case that must pass. But nothing was cured: see below. | |
+| `simulated/jobs/test_clocks.py` | The judge takes a set of steps at which the time went back. | Yes. The old tests pass none. With the set withheld from the judge, all four seeds of the new test fail, so each exercises it. | |
+| `simulated/campaign.py` | A hung host also ignores `Dump`, and the remark on an inferred parent is left out. | Yes. The fault is wider, and a result with only that remark must go on from its state. | |
+
+The story of 521 with the lower job, by how many times too slow the link is:
+
+| | 1.8 | 2.0 | 2.1 | 2.2 | 2.3 | 2.4 | 2.5 |
+|---|---|---|---|---|---|---|---|
+| `c074f04e` | passes | passes | passes | skips | skips | skips | skips |
+| `3622ce58` | passes | passes | **skips** | **passes** | skips | skips | skips |
+
+So the border lies where it did, and 2.2 passes by the luck of its timing.
