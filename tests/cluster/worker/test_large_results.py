@@ -27,8 +27,9 @@ def memory_bytes(worker):
 
 
 def outer_products(client, count):
+    """They are empty for a step of zeros."""
     x = client.array("x")
-    return {f"a{n}": x.map(dask.delayed(lambda x, n=n: np.outer(x, x + n))) for n in range(count)}
+    return {f"a{n}": x.map(dask.delayed(lambda x, n=n: np.outer(x[x > 0], x + n))) for n in range(count)}
 
 
 def test_a_worker_keeps_no_memory_that_results_of_no_declared_size_have_freed():
@@ -91,21 +92,22 @@ def test_second_copies_make_way_before_any_latest_result_is_dropped():
 
 
 def test_analyses_whose_latest_results_were_dropped_go_on_after_a_crash():
+    """The results of step 2 are small, since large ones may be dropped before they are read."""
     with (
         tailrace.LocalCluster(2, memory_limit=LIMIT_BYTES) as cluster,
         tailrace.Client(cluster.address) as client,
-        run(cluster, {"x": np.ones((3, 1500))}, {"x": (1,)}) as ranks,
+        run(cluster, {"x": np.outer([1, 1, 0, 1], np.ones(1500))}, {"x": (1,)}) as ranks,
     ):
-        job = client.submit(outer_products(client, 14))
+        job = client.submit(analyses := outer_products(client, 14))
         ranks.put(2)
         await_step(client, 2)
         with pytest.raises(tailrace.ResultsMissed):
             next(job.results("a0", start=1, timeout=60))
         cluster.workers[0].kill()
-        reader = job.results("a0", start=2, timeout=60)
         ranks.put()
-        assert next(reader).status == "ok"
-        await_step(client, 3)
+        assert {next(job.results(name, start=2, timeout=60)).status for name in analyses} == {"ok"}
+        ranks.put()
+        await_step(client, 4)
 
 
 def test_analyses_that_each_move_a_whole_field_keep_to_the_limit_that_their_refusal_names():
