@@ -88,7 +88,7 @@ Equal shares won on one shaped link and lost on separate machines. So an earlier
 The links for tiles and for large values obey grants. The control link does not, and carries nothing over 256 kB.
 
 - **A worker cuts its payload into bodies where the grant ends.** A rank stops in the middle of a body. Two workers that did so would each be unable to send the other a grant.
-- **A copy begins with 32 kB, and may have as much more under way as its link has just brought.** With a share of the budget, 16 fast workers could each ask a slow machine for megabytes. The run of 8701 before this rule had no alert for 41 s.
+- **A copy begins with 32 kB, and may have as much more under way as its link has just brought.** With a share of the budget, 16 fast workers could each ask a slow machine for megabytes. The run of 8701 before this rule had no alert for 41 s, though that may have been bug 9800.
 - That share stays as a standing grant, so a quick link's later payloads need no round trip. A new link takes about ten looks of 5 ms to reach its rate.
 - A link that waits for a grant has not stalled. But it does not count as heard, or a dead worker would seem alive.
 
@@ -99,6 +99,7 @@ One worker with 16 ranks of 48 MB on loopback, which now has grants, gave its re
 
 - **A link that suddenly becomes slow is still flooded once.** Ranks are free of grants while a step comes within 0.125 s, so one whole step is in their sockets before a worker can know.
   In 8701's script that is 51 MB, or 7 s of the slow link. The benchmark's small shape has 67 MB, and must not wait for grants, so no size separates the two.
-- A budget of two round trips, and a round trip that any grant after a lull could lengthen, made that worse: the flood's queue was taken for the path, and stayed for 20 s. What free ranks have sent now counts as granted, so nothing is measured until it has come.
+  The worst alert there came after 8 and 10 s, with 4 and 6 evictions. It took 13 to 30 s until we found [9800](bugs/9800-a-link-test-runs-on-through-an-epoch.md), so granting the copies had not helped by itself.
+- A budget of two round trips, and a round trip that any grant after a lull could lengthen, made that worse: the flood's queue was taken for the path, and stayed for 20 s. Bug 9800 may have had a part in that. What free ranks have sent now counts as granted, so nothing is measured until it has come.
 - [7460](bugs/7460-a-deep-foreign-queue-crowds-a-worker-out.md) stays open. The review was right that a control by delay gives way to a greedy stream.
 - Tests of a link (0.3 s) and downloads of programs have no grants.

@@ -1,6 +1,6 @@
 # 8701: One slow link evicts living workers, and silences the top alert
 
-State: open. Harm: stops. Found by the tester of the limits, a model.
+State: partly fixed. Harm: stops. Found by the tester of the limits, a model.
 
 ## How it showed
 
@@ -12,7 +12,11 @@ No grant limits a link that was calm, nor each epoch's copies and dials. The tes
 
 ## Fix
 
-None was tried. The tester suggests holding down and relieving a machine as a whole, keeping its timings across epochs, and putting all bulk bytes under the one budget.
+Copies between workers [now wait for grants](../one-control.md), and a test of the link [no longer runs on through an epoch](9800-a-link-test-runs-on-through-an-epoch.md).
+The tester's script still fails: in two runs the worst alert came after 8 and 10 s, with 4 and 6 evictions. Before, it came after 5 to 25 s.
+
+What is left on the links is one step. Ranks need no grant while steps come quickly, so the first step after the slowdown is already in their sockets, and fills the queue for 7 s.
+The scheduler's half is untried. The tester suggests holding down and relieving a machine as a whole, and keeping its timings across epochs.
 
 ## Test
 

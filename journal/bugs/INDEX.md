@@ -2,7 +2,7 @@
 
 This page is generated. [The README](README.md) explains it.
 
-## Open: 48
+## Open: 47
 
 | Number | Bug | Harm |
 |---|---|---|
@@ -45,7 +45,6 @@ This page is generated. [The README](README.md) explains it.
 | [8504](8504-member-never-returns-to-a-restarted-pool.md) | A running member never returns to a pool that is started again | stops |
 | [8505](8505-cut-off-machine-is-given-members.md) | A pool's machine that is cut off, but reaches the folder, is given new members | stops |
 | [8519](8519-dead-member-holds-the-next-pools-place.md) | Members of a lost allocation hold the next pool's places for ever | stops |
-| [8701](8701-slow-link-evicts-living-workers.md) | One slow link evicts living workers, and silences the top alert | stops |
 | [8702](8702-ninth-slow-worker-is-never-relieved.md) | Of ten slow workers, two are never relieved | stops |
 | [8704](8704-new-rack-sets-off-false-evictions.md) | Adding a rack of workers sets off false detours and evictions | stops |
 | [8856](8856-killed-member-looks-finished.md) | In a recorded scan, a killed member looks like one that finished | promise |
@@ -107,12 +106,13 @@ This page is generated. [The README](README.md) explains it.
 | [8612](8612-stop-never-reaches-a-code-that-reopens.md) | `StopSignal` never reaches a code that reopens its output | lost |
 | [8613](8613-replay-refuses-a-constant-of-bytes.md) | One constant record of `int8` makes `replay` refuse a whole series | stops |
 | [8619](8619-replay-takes-a-missing-source-for-zeros.md) | `replay` plays zeros for a missing source of an HDF5 virtual dataset | wrong |
+| [8701](8701-slow-link-evicts-living-workers.md) | One slow link evicts living workers, and silences the top alert | stops |
 | [8901](8901-marker-in-a-state-loses-its-identity.md) | `state is UNSET` is silently false | wrong |
 | [8954](8954-give-up-discards-steps-that-the-ranks-held.md) | `give-up` discards steps that only the ranks held | lost |
 | [9105](9105-rooms-for-particles-exceed-the-worker.md) | The third priority that reads particles is refused on any worker | stops |
 | [9401](9401-old-state-goes-on-on-a-single-block.md) | An earlier release's state behind values for each block goes on on a single block | wrong |
 
-## Fixed: 1357
+## Fixed: 1358
 
 | Number | Bug | Harm |
 |---|---|---|
@@ -1471,5 +1471,6 @@ This page is generated. [The README](README.md) explains it.
 | [9601](9601-engine-skips-the-outputs-after-a-pause.md) | The engine skips the outputs after a pause, although the analysis is idle | lost |
 | [9701](9701-solver-that-holds-the-gil-skips-steps-with-sums.md) | A solver that holds the GIL skips steps that have sums | promise |
 | [9702](9702-narrowed-sums-exceed-buffer-bytes.md) | Sums of narrowed elements exceed `buffer_bytes` | promise |
+| [9800](9800-a-link-test-runs-on-through-an-epoch.md) | A test of a link runs on through an epoch, and floods it | stops |
 | [9960](9960-no-stand-in-before-the-first-heartbeat.md) | A scheduler that is lost before its first heartbeat is never replaced | stops |
 | [9965](9965-a-sound-state-starts-afresh-for-an-undivided-axis.md) | A sound state starts afresh for an axis that no run divides | lost |

@@ -60,7 +60,7 @@ class Worker:
     def _test_link(self, address):
         self.tests += 1
         bytes_per_s = self.readings.pop(0) if self.readings else self.link
-        return SimpleNamespace(bytes_per_s=bytes_per_s, tick=lambda: None, end=lambda: None)
+        return SimpleNamespace(bytes_per_s=bytes_per_s, end=lambda: None)
 
     def step(self):
         """Returns how long after the put each piece was complete."""

@@ -3,6 +3,7 @@
 Pieces alone cannot show that, because they come no faster than their ranks send them.
 """
 
+import asyncio
 from time import monotonic
 
 import numpy as np
@@ -16,6 +17,7 @@ PADDING = np.zeros(1 << 20, np.uint8).data
 """What a worker sends for each `Padding`."""
 REQUESTS = 64
 LONGEST_S = 0.3
+"""No grant limits the padding, so a test ends itself after this long, whatever else the worker does."""
 _scratch = np.empty(len(PADDING), np.uint8).data
 
 
@@ -31,10 +33,6 @@ class LinkTest:
         """When the first padding began to arrive, and the bytes that had been read by then."""
         for _ in range(REQUESTS):
             self.connection.send(Padding())
-
-    def tick(self) -> None:
-        if self._start and monotonic() - self._start[0] >= LONGEST_S:
-            self.end()
 
     def end(self) -> None:
         if self._start:
@@ -56,7 +54,9 @@ class LinkTest:
         self._start = None
 
     def _allocate(self, message: Message, size_bytes: int) -> memoryview:
-        self._start = self._start or (monotonic(), self._read_bytes())
+        if not self._start:
+            self._start = monotonic(), self._read_bytes()
+            asyncio.get_running_loop().call_later(LONGEST_S, self.end)
         return _scratch
 
     def _read_bytes(self) -> int:

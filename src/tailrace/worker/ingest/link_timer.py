@@ -51,9 +51,7 @@ class LinkTimer:
 
     def tick(self, steps: int, window_s: float) -> None:
         """Tests the link if that is due. The window has had these `steps`, and lasts at least `window_s`."""
-        if self._test:
-            self._test.tick()
-        elif self._needs_test(steps, window_s):
+        if not self._test and self._needs_test(steps, window_s):
             self._begin_test()
 
     def close_window(self, step_bytes: int, period_s: float, tasks_s: float) -> Timing | None:
