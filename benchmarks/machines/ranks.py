@@ -3,9 +3,10 @@
 import argparse
 import os
 import time
-from importlib import import_module
+from functools import partial
 from pathlib import Path
 
+import tailrace
 from benchmarks.machines import notes
 from benchmarks.simulation import compute
 from tests.checker.__main__ import parser as checker_parser
@@ -26,15 +27,30 @@ def compute_between_puts(core: int, path: Path) -> None:
     Ranks.idle = idle
 
 
+def idle_before_closing(seconds: float) -> None:
+    """A rank that closes has its steps copied to the standbys, which would slow the last one."""
+    close = Ranks.close
+
+    def close_later(ranks: Ranks, timeout_s: float | None) -> None:
+        ranks.idle(time.time() + seconds)
+        close(ranks, timeout_s)
+
+    Ranks.close = close_later
+
+
 def main() -> None:
     parser = argparse.ArgumentParser(description=__doc__, allow_abbrev=False)
     parser.add_argument("--join-at", type=float, default=0, help="Unix time; by default at once")
     parser.add_argument("--compute-on", type=int, metavar="CORE", help="for one rank, with one BLAS thread")
+    parser.add_argument("--buffer-bytes", type=int, help="as for a bridge")
+    parser.add_argument("--close-after", type=float, default=0, help="seconds after the last put")
     options, rest = parser.parse_known_args()
     played = checker_parser().parse_args(["ranks", *rest])
     if options.compute_on is not None:
         compute_between_puts(options.compute_on, played.out / f"computing-{played.first}.notes")
-    import_module("tailrace.bridge.api")  # Loading the library is no part of joining.
+    idle_before_closing(options.close_after)
+    # This also loads the library, which is no part of joining.
+    tailrace.Bridge = partial(tailrace.Bridge, buffer_bytes=options.buffer_bytes)
     time.sleep(max(0.0, options.join_at - time.time()))
     notes.write(played.out / f"joining-{played.first}.notes")
     played.run(played)

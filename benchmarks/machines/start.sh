@@ -4,7 +4,7 @@
 #   start.sh scheduler               on a machine of the rack that will fail
 #   start.sh workers RACK [OPTIONS]  on each analysis machine
 #   start.sh analyst [--packed]      on a machine outside the racks
-#   start.sh ranks NUMBER            on each simulation machine, which are numbered from 0
+#   start.sh ranks NUMBER [OPTIONS]  on each simulation machine, which are numbered from 0
 #
 # For sums on the ranks, run `start.sh moment-analyst` and `start.sh moment-ranks NUMBER` in place of the last two.
 # For plain sockets, run `start.sh sink` on each analysis machine, and `start.sh senders NUMBER SINK_HOST...`
@@ -53,7 +53,7 @@ ranks)
     count=$((RANKS_EACH / PROCESSES_EACH))
     for ((process = 0; process < PROCESSES_EACH; process++)); do
         python -m benchmarks.machines.ranks "$CONTACT" --out "$LOGS" "${shape[@]}" --default-close \
-            --first $(($1 * RANKS_EACH + process * count)) --count $count --start-at "$START_AT" &
+            --first $(($1 * RANKS_EACH + process * count)) --count $count --start-at "$START_AT" "${@:2}" &
     done
     monitor "$RANKS_EACH"
     timeline ranks
