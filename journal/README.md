@@ -55,6 +55,7 @@ Each bug has [an entry of its own](bugs/INDEX.md), and designs that lost lie bes
 | [one-control.md](one-control.md) | Can one simple control replace the budget, the turns and the windows? |
 | [grants-on-real-links.md](grants-on-real-links.md) | Do grants and quick suspicion hold on separate machines? |
 | [where-the-time-goes.md](where-the-time-goes.md) | At full size, how long is each phase of a step beside its limit, and why are the last machines last? |
+| [the-tail.md](the-tail.md) | Would a flood carry more if fast machines ran further ahead, and which control of the links carries most between machines? |
 | [full-links.md](full-links.md) | How do small messages and commits get past bulk data on a full link? |
 | [lost-packets.md](lost-packets.md) | The cost of a lost packet |
 | [cheap-tags.md](cheap-tags.md) | Where does a tag go, and whose AES-GCM do native threads call? |

@@ -1,7 +1,8 @@
 """Where the time of a step goes, from the timelines of all machines and the checker's logs.
 
 The run's period must be long enough for each step to end before the next. Times count from a step's first
-put. With `--sockets`, the last machines are listed beside plain sockets' time on the same links.
+put. With `--sockets`, the last machines are listed beside plain sockets' time on the same links. The
+replay's steps may lie between the run's, so that both meet the same slow machines.
 """
 
 import argparse
@@ -101,7 +102,13 @@ def main() -> None:
     _, record = logs.load(options.directories)
     steps, (first_put_at, _) = range(*options.steps), step_times(record)
     period_s = np.median(np.diff(first_put_at))
-    grids = [first_put_at[step] + np.arange(0, period_s - GRID_S, GRID_S) for step in steps]
+    replays_at = {piece["due_at"] for own in notes.read(options.sockets, "replay-*.notes") for piece in own}
+
+    def grid_from(began_at: float) -> np.ndarray:
+        ended_at = min([began_at + period_s, *(at for at in replays_at if at > began_at)])
+        return np.arange(began_at, ended_at - GRID_S, GRID_S)
+
+    grids = [grid_from(first_put_at[step]) for step in steps]
     ranks, workers = (Machine.all(options.directories, role) for role in ("ranks", "workers"))
 
     def finished_s(machines: list[Machine], counter: str) -> np.ndarray:

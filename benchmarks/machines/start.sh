@@ -8,7 +8,8 @@
 #
 # For sums on the ranks, run `start.sh moment-analyst` and `start.sh moment-ranks NUMBER` in place of the last two.
 # For plain sockets, run `start.sh sink` on each analysis machine, and `start.sh senders NUMBER SINK_HOST...`
-# on each simulation machine.
+# on each simulation machine. To have them take turns with a run, give them its PERIOD, and a START_AT between two
+# of its steps.
 #
 # LOGS is a fresh local folder, CONTACT a path on the shared file system, HOST this machine's address, and
 # START_AT the Unix time of step 0. The variables below must be the same on all machines.
