@@ -26,6 +26,7 @@ The step lies either in the old run or in the new one, and each rank 0 tells wha
 
 - **In the new run.** A timestamp carries the step *and the time* since which the clock has risen (`Rise`). A run's first finite time begins a rise too. If that is behind the state's last time, a new average begins.
 - **In the old run.** Rank 0's end marker carries its last rise, and the root notes the last reversal in the run's `Clock`. A state that a restart would take up after that step gets it in `Coverage.went_back`, which was saved already. So no format has changed.
+  At first only a reversal before the state's own `step` was noted. The test with a save then failed 2 times in 10: a save right after the close can find the watermark still before the unused steps.
 
 ### In a derivative
 

@@ -8,7 +8,10 @@ import pytest
 import tailrace
 from tailrace.executor import packing
 from tailrace.executor.kernels import logs
+from tailrace.protocol.control import clocks
 from tailrace.protocol.control.jobs import Rise
+from tailrace.protocol.state.legs import Leg
+from tailrace.protocol.state.snapshots import Signature, Snapshot
 from tailrace.scheduler.placement import memory_plan
 from tests.simulated import campaign
 from tests.simulated.borders import Borders
@@ -94,6 +97,15 @@ def test_an_average_of_every_second_step_begins_anew_wherever_the_time_went_back
     monkeypatch.setattr(Run, "put", put_as_a_bridge_does)
     monkeypatch.setattr(campaign, "recipe", lambda edition, arrays: recipe(edition, {"x": arrays["x"][::2]}))
     check_averages(seed, reversals)
+
+
+@pytest.mark.parametrize(
+    ("step", "is_checkpoint", "noted"), [(3, False, 3), (4, False, 3), (3, True, None), (4, True, 3)]
+)
+def test_the_latest_state_notes_a_reversal_that_its_watermark_has_yet_to_pass(step, is_checkpoint, noted):
+    state = Snapshot("x", Signature("", "", ""), 1, Leg("run"), 1, 1, 2, step, is_checkpoint, 0)
+    coverage = clocks.with_unseen_reversal(state, 3).coverage
+    assert (coverage.went_back, coverage.before(3).went_back) == (noted, None)
 
 
 def check_averages(seed, reversals=frozenset()):

@@ -77,10 +77,13 @@ def after_first_step(watermark: Watermark, states: StateMap, step: int, time: fl
 
 
 def with_unseen_reversal(state: Snapshot, went_back: int | None) -> Snapshot:
-    """Notes a step of the state's run whose time went back, if a restart from the state would follow it."""
+    """Notes a step of the state's run whose time went back, if a restart from the state could follow it.
+
+    The latest state also serves a restart beyond its `step`. One before the reversal forgets the note.
+    """
     if went_back is None or state.coverage.went_back is not None:
         return state
-    is_between = state.state_version < went_back < state.step
+    is_between = state.state_version < went_back and (went_back < state.step or not state.is_checkpoint)
     return replace(state, coverage=state.coverage._replace(went_back=went_back)) if is_between else state
 
 
