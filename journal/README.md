@@ -18,6 +18,7 @@ Each bug has [an entry of its own](bugs/INDEX.md), and designs that lost lie bes
 |---|---|
 | [sums-after-put.md](sums-after-put.md) | Why does a rank sum after `put`, and with an interpreter? |
 | [sums-in-a-thread.md](sums-in-a-thread.md) | How do a rank's sums hold up neither `put` nor a higher job? |
+| [counting-in-put.md](counting-in-put.md) | Is a small `put` slower than in 0.8.0, and what makes the slowest one slow? |
 | [stall.md](stall.md) | What does `put` cost beyond its copy? |
 | [rank-costs.md](rank-costs.md) | What does a rank pay, once `put` no longer waits? |
 | [quiet-rank.md](quiet-rank.md) | How does a rank get through a step with one waking of Python? |

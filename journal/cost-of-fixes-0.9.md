@@ -21,5 +21,6 @@ Those runs also show that this figure varies by more than the difference.
 
 So the first two commits ran again, seven times each with `--steps 40`. 0.8.0 gave 0.44, 0.42, 0.52, 0.47, 0.40, 1.15 and 0.42, and `1a8fdbbf` 0.48, 0.43, 0.49, 0.58, 0.43, 0.53 and 0.43.
 The medians are 0.44 and 0.48. That lies within the old range, but the new one was slower in nine of all eleven pairs, so a cost of about a tenth is not ruled out.
+[Counts](counting-in-put.md) later showed that `put` does no more work than it did.
 
 Jobs whose ranks sum pay more, which that entry has.

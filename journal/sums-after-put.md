@@ -1,6 +1,7 @@
 # Sums are made after `put`, by an interpreter
 
 This supersedes [sums-within-the-copy.md](sums-within-the-copy.md), and the kernels of [sums-on-ranks.md](sums-on-ranks.md).
+The sums have since moved to [a native thread](sums-in-a-thread.md), which ends most of the costs below.
 
 ## Problem
 

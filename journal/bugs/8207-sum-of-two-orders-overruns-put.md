@@ -23,3 +23,4 @@ The sum follows one array's order, and took one element of the other from each c
 
 The sum is still slow, and its own job skips steps if it takes longer than one.
 At first it ran in the bridge's Python thread, where it cost a higher job steps too. It now has [a native thread](../sums-in-a-thread.md).
+A higher job that also sums can still lack room for its copy, which is [9900](9900-higher-sum-lacks-room-beside-slow-lower-sums.md).

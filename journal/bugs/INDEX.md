@@ -2,7 +2,7 @@
 
 This page is generated. [The README](README.md) explains it.
 
-## Open: 47
+## Open: 48
 
 | Number | Bug | Harm |
 |---|---|---|
@@ -53,8 +53,9 @@ This page is generated. [The README](README.md) explains it.
 | [9002](9002-a-cut-off-cluster-deposes-its-replacement.md) | A cluster that is cut off takes the lead back from its replacement | stops |
 | [9403](9403-new-cluster-promotes-an-untried-replacement.md) | A new cluster lets an untried replacement take over | stops |
 | [9602](9602-state-may-not-share-a-factory.md) | A state is refused for the factory of its `defaultdict` | stops |
+| [9900](9900-higher-sum-lacks-room-beside-slow-lower-sums.md) | A higher job that sums skips steps beside a lower job's slow sums | promise |
 
-## Partly fixed: 52
+## Partly fixed: 53
 
 | Number | Bug | Harm |
 |---|---|---|

@@ -382,6 +382,26 @@ def test_the_copies_for_sums_count_against_buffer_bytes(large):
     assert reserve(3) and handoff.position == 0
 
 
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="bug 9900")
+def test_a_higher_sum_has_room_for_its_copy_while_lower_sums_hold_theirs(large):
+    lower, higher = large.contract(compile_job("", moments(large.arrays["f"], 2), None).analyses).clauses
+    buffers = Buffers(large.declared[0], None, Handoff(0))
+    buffers.clauses = [lower, replace(higher, priority=1)]
+
+    def reserve(step, readers):
+        while buffers.renew(0, Promise(0)) is None or not buffers.reserve(step, frozenset(readers)):
+            task, buffers.deferred_task = buffers.deferred_task, None
+            if task is None:
+                return False
+            task()
+        return True
+
+    step = 0
+    while reserve(step, {0, 1}):
+        step += 1
+    assert reserve(step, {1})
+
+
 def test_a_sum_reaches_a_task_that_has_moved_to_the_coordinator():
     plasma = Plasma("float64", BLOCK, (0, 32), (0, 32), ranks=1)
     specs = compile_job("", moments(plasma.arrays["f"], 1), None).analyses
