@@ -113,7 +113,7 @@ This page is generated. [The README](README.md) explains it.
 | [9105](9105-rooms-for-particles-exceed-the-worker.md) | The third priority that reads particles is refused on any worker | stops |
 | [9401](9401-old-state-goes-on-on-a-single-block.md) | An earlier release's state behind values for each block goes on on a single block | wrong |
 
-## Fixed: 1358
+## Fixed: 1359
 
 | Number | Bug | Harm |
 |---|---|---|
@@ -1474,4 +1474,5 @@ This page is generated. [The README](README.md) explains it.
 | [9702](9702-narrowed-sums-exceed-buffer-bytes.md) | Sums of narrowed elements exceed `buffer_bytes` | promise |
 | [9800](9800-a-link-test-runs-on-through-an-epoch.md) | A test of a link runs on through an epoch, and floods it | stops |
 | [9960](9960-no-stand-in-before-the-first-heartbeat.md) | A scheduler that is lost before its first heartbeat is never replaced | stops |
+| [9961](9961-a-stale-vacancy-replaces-a-sound-scheduler.md) | A stand-in replaces a sound scheduler as its worker returns from a cut | promise |
 | [9965](9965-a-sound-state-starts-afresh-for-an-undivided-axis.md) | A sound state starts afresh for an axis that no run divides | lost |

@@ -7,6 +7,7 @@ import pytest
 
 from tailrace.scheduler.flow.admission import Admission
 from tailrace.scheduler.leadership.heartbeats import Heartbeats
+from tailrace.scheduler.leadership.stand_in import StandIn
 from tailrace.scheduler.recovery.suspect_jobs import CRASHES_BEFORE_SETTING_ASIDE, SET_ASIDE
 from tailrace.scheduler.state_machine import Running
 from tests.simulated.recovery.test_links import has_longer_timeouts
@@ -59,6 +60,21 @@ def test_the_other_of_two_machines_does_not_take_the_cluster_with_it(way):
     assert serving(story.cluster) == {"worker0"}
     assert not leader(story).is_stand_in
     assert story.finish() == []
+
+
+def test_a_stand_in_claims_nothing_once_its_worker_hears_the_scheduler_again():
+    """The scheduler hangs up on a host and dials it again, as it does if that is evicted and returns.
+
+    The other worker, which would say that the scheduler lives, is out of the stand-in's reach.
+    """
+    story = Story(has_stand_ins=True)
+    world, (host, other) = story.world, story.cluster.workers
+    world.run(2)
+    (heartbeats,) = story.cluster.scheduler.kept
+    world.cuts |= both_ways([node for node in host.kept if isinstance(node.machine, StandIn)], [other])
+    heartbeats.machine.hangup(heartbeats.machine._links.pop(host.machine.member.address))
+    world.flush_soon(heartbeats)
+    assert not world.run(5, lambda: leader(story).is_stand_in)
 
 
 @pytest.mark.parametrize("machine", [0, 1])

@@ -16,7 +16,7 @@ from msgspec.structs import replace
 from tailrace.protocol.control.placement import Member
 from tailrace.protocol.state_machine import Ending, Link, Machine, Message, Payload
 from tailrace.protocol.timeouts import TIMEOUTS
-from tailrace.protocol.wire.messages import CouldLead, Probe, Vacancy, WorkerStats
+from tailrace.protocol.wire.messages import CouldLead, Leading, Probe, Vacancy, WorkerStats
 from tailrace.scheduler.leadership.entries import Entry, Leader
 from tailrace.scheduler.leadership.log import Log
 from tailrace.scheduler.leadership.sides import is_majority, lacks_half
@@ -153,6 +153,8 @@ class WorkersStandIn(StandIn):
             if not self._vacancy or self._vacancy.leader != message.leader:
                 self.log.read_soon()
             self._vacancy, self._told_at = message, self.ticks
+        elif isinstance(message, Leading):
+            self._vacancy = None
         super().receive(link, message, payload)
 
     def closed(self, link: Link, ending: Ending) -> None:

@@ -54,6 +54,8 @@ class StandInLink:
             self._able_link, self._able_at = link, self._machine.ticks
 
     def hear(self, link: Link, leading: Leading) -> None:
+        if self._link is not None and not self.heard_leader:  # It ends any vacancy that has been reported.
+            self._machine.send(self._link, leading)
         if leading.epoch >= self.leading.epoch or not self.heard_leader:
             self.leading, self._heartbeat_link = leading, link
             self._silent_ticks, self._has_ended = 0, False

@@ -6,7 +6,7 @@ from tailrace.protocol.state_machine import Message
 
 
 class Leading(Message):
-    """The scheduler's heartbeat."""
+    """The scheduler's heartbeat. A worker passes the first after a silence on to its stand-in."""
 
     leader: str
     """The id of its claim in the log."""
