@@ -94,6 +94,7 @@ The links for tiles and for large values obey grants. The control link does not,
 
 With a worker killed and every step copied, on links of 14 MB/s that queue 1 s, `close` took 21 s against 28, and a POD's last result 35 s against 34 (one run each).
 One worker with 16 ranks of 48 MB on loopback, which now has grants, gave its results after 198 to 201 ms against 200 to 208, for the same CPU time (three runs each, on a busy machine).
+With 32 small ranks, which need no grants, the workers took 93 to 94 ms of CPU time a step against 93 to 97, and the results 28 to 44 ms against 31 to 39.
 
 ## What is left
 
@@ -102,4 +103,5 @@ One worker with 16 ranks of 48 MB on loopback, which now has grants, gave its re
   The worst alert there came after 8 and 10 s, with 4 and 6 evictions. It took 13 to 30 s until we found [9800](bugs/9800-a-link-test-runs-on-through-an-epoch.md), so granting the copies had not helped by itself.
 - A budget of two round trips, and a round trip that any grant after a lull could lengthen, made that worse: the flood's queue was taken for the path, and stayed for 20 s. Bug 9800 may have had a part in that. What free ranks have sent now counts as granted, so nothing is measured until it has come.
 - [7460](bugs/7460-a-deep-foreign-queue-crowds-a-worker-out.md) stays open. The review was right that a control by delay gives way to a greedy stream.
+- Workers that flood a hop before they have exchanged heartbeats may never agree on the clock: see [8033](bugs/8033-budget-misjudges-a-longer-path.md).
 - Tests of a link (0.3 s) and downloads of programs have no grants.

@@ -55,7 +55,7 @@ This page is generated. [The README](README.md) explains it.
 | [9602](9602-state-may-not-share-a-factory.md) | A state is refused for the factory of its `defaultdict` | stops |
 | [9900](9900-higher-sum-lacks-room-beside-slow-lower-sums.md) | A higher job that sums skips steps beside a lower job's slow sums | promise |
 
-## Partly fixed: 53
+## Partly fixed: 54
 
 | Number | Bug | Harm |
 |---|---|---|
@@ -96,6 +96,7 @@ This page is generated. [The README](README.md) explains it.
 | [8016](8016-halves-of-two-simulations-mix.md) | Halves of two simulations mix in one process, or behind containers | wrong |
 | [8022](8022-a-faulty-replacement-between-runs-wins.md) | A replacement that raises wins if it comes between two runs | stops |
 | [8029](8029-hung-mount-ends-all-saves.md) | One worker's hung mount silently ends all saves | stops |
+| [8033](8033-budget-misjudges-a-longer-path.md) | The budget misjudges a path that has become longer, and clocks that differ | promise |
 | [8038](8038-the-latest-results-of-no-declared-size-are-dropped.md) | The latest results of no declared size are dropped | lost |
 | [8303](8303-peek-takes-another-analysis-average.md) | A peek takes another analysis' average | wrong |
 | [8304](8304-wait-for-analysis-is-true-for-nobody.md) | `wait_for_analysis` is true for steps that no job gets | promise |
@@ -113,7 +114,7 @@ This page is generated. [The README](README.md) explains it.
 | [9105](9105-rooms-for-particles-exceed-the-worker.md) | The third priority that reads particles is refused on any worker | stops |
 | [9401](9401-old-state-goes-on-on-a-single-block.md) | An earlier release's state behind values for each block goes on on a single block | wrong |
 
-## Fixed: 1359
+## Fixed: 1358
 
 | Number | Bug | Harm |
 |---|---|---|
@@ -1345,7 +1346,6 @@ This page is generated. [The README](README.md) explains it.
 | [8020](8020-errors-cover-too-seldom-at-a-stop.md) | Errors cover the truth too seldom at a stop | wrong |
 | [8021](8021-powers-in-sums.md) | `np.power` in a sum differs from NumPy at the ends of the range | wrong |
 | [8027](8027-killed-schedulers-cancel-an-innocent-job.md) | Four killed schedulers get an innocent job cancelled | lost |
-| [8033](8033-budget-misjudges-a-longer-path.md) | The budget misjudges a path that has become longer, and clocks that differ | promise |
 | [8036](8036-many-blocks-overrun-put.md) | Many blocks overrun the bound on `put` | promise |
 | [8037](8037-a-used-process-fails-steps-for-memory.md) | A used process fails accepted steps that a new one would finish | lost |
 | [8040](8040-a-worker-passes-its-planned-limit.md) | A worker passes its planned limit while the translator runs | promise |

@@ -145,8 +145,12 @@ def test_workers_fill_a_hop_that_has_become_much_longer():
     assert hop.run(10)[0] > 0.9
 
 
-def test_the_queue_stays_short_although_the_workers_clocks_differ():
+@pytest.mark.parametrize(
+    "rest_s",
+    [4, pytest.param(0, marks=pytest.mark.xfail(strict=True, raises=AssertionError, reason="bug 8033"))],
+)
+def test_the_queue_stays_short_although_the_workers_clocks_differ(rest_s):
     hop = Hop(800e6, skew_s=LULL_EVERY_S / WORKERS)
-    hop.rest(4)
+    hop.rest(rest_s)
     hop.run(30)
     assert hop.run(10)[1] < SHORT_QUEUE_S
