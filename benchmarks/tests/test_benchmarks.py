@@ -67,6 +67,15 @@ def test_ten_jobs_are_checked_through_two_crashes_and_a_restart():
     assert (answers["checked"], answers["wrong"]) == (10 * 4 * 2, 0)
 
 
+@pytest.mark.slow
+def test_each_phase_of_an_epoch_is_timed():
+    figures = json.loads(
+        benchmark("scale.epochs --workers 8 --ranks 40 --jobs 1 --crashes 1 --rest 1 --json")
+    )
+    assert (figures["answers"]["checked"], figures["answers"]["wrong"]) == (5, 0)
+    assert figures["phases"]["sealed"][0] < figures["phases"]["told that all is in place"][-1]
+
+
 def test_scripted_ranks_form_a_run_with_no_link_to_the_scheduler():
     figures = json.loads(benchmark("scale.forming --ranks 256 --workers 2 --processes 2 --decompositions 2"))
     assert figures["files"] < 64
