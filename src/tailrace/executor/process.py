@@ -12,6 +12,7 @@ import time
 from collections.abc import Callable, Iterable, Sequence
 from concurrent.futures import Future
 from contextlib import AbstractContextManager, nullcontext, suppress
+from functools import lru_cache
 from itertools import groupby
 from pathlib import Path
 from typing import Any, NoReturn, TypeAlias, TypeVar, cast
@@ -415,6 +416,7 @@ class _TaskLoop:
         os._exit(SPOILED_STATUS)
 
 
+@lru_cache(1)
 def _rename_process(name: str) -> None:
     """Names the process and the thread that runs its tasks. Linux keeps the first 15 bytes."""
     for path in ("/proc/self/comm", "/proc/thread-self/comm"):

@@ -286,10 +286,16 @@ class Reloader:
     def __init__(self) -> None:
         self._program = Program({}, {}, {})
         self._records: dict[int, list[Record]] = {}
+        self._partitions: Sequence[int] = ()
 
     @property
     def keeps_program(self) -> bool:
         return self._program.is_built_in
+
+    def has(self, packed: Payload, partitions: Sequence[int]) -> bool:
+        """Whether it has last loaded just these partitions of this built-in program."""
+        is_same_share = self.keeps_program and partitions == self._partitions
+        return is_same_share and msgpack.decode(packed, type=Program) == self._program
 
     def load(
         self, packed: Payload, partitions: Sequence[int], tables: Mapping[int, Payload], copies: list[Opened]
@@ -303,7 +309,7 @@ class Reloader:
         ):
             records.setdefault(partition, []).append(record)
         if new.is_built_in:
-            self._program, self._records = new, records
+            self._program, self._records, self._partitions = new, records, partitions
         return [(partition, record) for partition in partitions for record in records.get(partition, ())]
 
 

@@ -243,7 +243,8 @@ class Runner:
         self._tables: dict[int, Payload] = {}
         self._times: dict[int, float] = {}
         """By step. Unlike the arrivals, they outlast an epoch and go back beyond the lease."""
-        self._reset(Load(-1, -1, [], -1))
+        self._forget_tasks()
+        self._forget_steps(Load(-1, -1, [], -1))
 
     def receive(self, message: Input, payload: Payload = b"") -> None:
         """The payload of a `Carry` or a `Value` is the runner's to keep, and to overwrite if it can."""
@@ -396,9 +397,10 @@ class Runner:
     def _emit(self, message: Output, payload: Payload = b"") -> None:
         self._emitted.append((message, payload))
 
-    def _reset(self, load: Load) -> None:
-        self._load = load
+    def _forget_tasks(self) -> None:
         self._usable = False
+        self._exits: list[tuple[_Task, tuple[int, ...]]] = []
+        """The tasks whose values other partitions use, each with those partitions."""
         self._copies: list[Opened] = []
         self._changes = CopyWatcher()
         self._external: dict[_Need, dict[int, _Recipients]] = {}
@@ -409,7 +411,6 @@ class Runner:
         """By number, the tasks that callers run."""
         self._in_order: set[int] = set()
         """The numbers of the tasks that run for one step after another."""
-        self._turns = count()
         self._static: set[int] = set()
         self._in_place: set[int] = set()
         """The slots of constants and of views of the store's memory, which cost none while they wait."""
@@ -417,9 +418,14 @@ class Runner:
         self._slots: dict[int, int] = {}
         """By the number of the task that makes the value."""
         self._state_uses: dict[int, int] = {}
+        self._saving_ranks = 0
+        self._parts: dict[int, pieces.PartIndex] = {}
+        """By rank: those of its latest piece. Readers know by the same object that nothing has changed."""
+
+    def _forget_steps(self, load: Load) -> None:
+        self._load, self._turns = load, count()
         self._last_state: dict[int, tuple[int, PackedState, dict[int, Any]]] = {}
         """By partition: the latest step that saved, its state without the new blobs, and the caches."""
-        self._saving_ranks = 0
         self._incoming = wire_states.Incoming()
         self._steps: dict[int, _Step] = {}
         self._runnable: set[int] = set()
@@ -430,33 +436,51 @@ class Runner:
         self._arrivals: dict[_Arrival, dict[int, Any]] = {}
         self._tiles: dict[_Arrival, dict[int, dict[int, tuple[list[Part], Payload]]]] = {}
         """By rank and number, the tiles of each piece that is not whole yet."""
-        self._parts: dict[int, pieces.PartIndex] = {}
-        """By rank: those of its latest piece. Readers know by the same object that nothing has changed."""
         self._waiting: dict[_Arrival, list[tuple[int, dict[int, _Recipients]]]] = {}
         self._retained = Retain(0, [])
 
     def _take_load(self, load: Load, payload: Payload) -> None:
-        self._reads.observe(bool(load.observed_tasks), self._install, load, payload)
-        self._changes = CopyWatcher(self._copies)
+        """Most workers keep their ranks in a new epoch, and with them a built-in program's bound tasks."""
+        self._forget_steps(load)
+        own = load.partitions
+        if self._usable and not load.callers and self._reloader.has(payload, own) and self._reroute(load):
+            self._forget_static_views()
+            self._emit(Loaded(load.epoch))
+        else:
+            self._reads.observe(bool(load.observed_tasks), self._install, load, own, payload)
+            self._changes = CopyWatcher(self._copies)
 
-    def _install(self, load: Load, payload: Payload) -> None:
-        self._reset(load)
+    def _reroute(self, load: Load) -> bool:
+        """Returns whether the same values leave this worker as before, which the tasks' rules rest on."""
+        for task, targets in self._exits:
+            before, task.workers = task.workers, load.other_workers(targets)
+            if bool(before) != bool(task.workers):
+                return False
+        return True
+
+    def _forget_static_views(self) -> None:
+        """The store sends the static pieces again, and they may then lie elsewhere in its memory."""
+        for (_, lag), by_origin in self._external.items():
+            for recipients in by_origin.values() if lag is None else ():
+                recipients.parts, recipients.rules = None, []
+
+    def _install(self, load: Load, own: list[int], payload: Payload) -> None:
+        self._forget_tasks()
         if not self._reloader.keeps_program:
             self._bindings = scan.Bindings()
-        primaries = load.primaries
-        partitions = [*range(len(primaries) - 1), COORDINATOR]
-        own = [COORDINATOR] if load.is_caller else [n for n in partitions if primaries[n] == load.worker]
         tasks = {}
         try:
             for partition, record in self._reloader.load(payload, own, self._tables, self._copies):
                 number, kind, details, inputs, targets, nbytes = record
-                workers = {primaries[target] for target in targets} - {load.worker}
+                workers = load.other_workers(targets)
                 if kind == PIECE:
                     details = pieces.reader(*details[:-1]), details[-1]
                 is_observed = program.has_bit(load.observed_tasks, number)
                 tasks[number] = _Task(
                     number, -1, partition, kind, details, inputs, nbytes, bool(targets), workers, is_observed
                 )
+                if targets:
+                    self._exits.append((tasks[number], targets))
         except (Exception, SystemExit) as error:
             self._emit(Loaded(load.epoch, failures.explain(error)))
             return
@@ -466,7 +490,7 @@ class Runner:
         if load.is_caller:
             tasks = self._remote
             for task in tasks.values():
-                task.leaves_partition, task.workers = True, {primaries[COORDINATOR]}
+                task.leaves_partition, task.workers = True, {load.primaries[COORDINATOR]}
         self._slots = slots = {number: slot for slot, number in enumerate(tasks)}
         functions: dict[Any, Any] = {}
         for task in tasks.values():

@@ -60,9 +60,54 @@ class Driver:
         self.payloads = [payload for _, payload in emitted]
         return [message for message, _ in emitted]
 
+    def load(self, epoch, worker, primaries):
+        self.runner.receive(Load(epoch, worker, list(primaries), STATIC_STEP), self.spec.program.pack())
+        assert self.runner.take() == [(Loaded(epoch), b"")]
+
+    def destinations(self, step, ranks):
+        """The workers to which this step's values go."""
+        self.pieces(step, ranks)
+        outputs = self.tell(Timestamp(step, step), Begin(step, []))
+        return [output.worker for output in outputs if isinstance(output, Value)]
+
 
 def done(step, status="ok", copies=None):
     return [Outcome(7, step, status, copies=copies), Finished(7, step)]
+
+
+def test_tasks_that_stay_in_a_new_epoch_are_kept_and_send_to_the_new_workers():
+    driver = Driver(X.sum(axis=1), primaries=(0, 1, 1))
+    wiring = driver.runner._wiring
+    assert driver.destinations(0, [0]) == [1]
+    driver.load(8, 3, (3, 2, 2))
+    assert driver.runner._wiring is wiring
+    assert driver.destinations(0, [0]) == [2]
+
+
+def test_a_rank_that_comes_in_a_new_epoch_gets_its_tasks():
+    driver = Driver(X.sum(axis=1), primaries=(0, 1, 0))
+    assert driver.destinations(0, [0]) == []
+    driver.load(8, 0, (0, 0, 0))
+    driver.pieces(0)
+    assert driver.tell(Timestamp(0, 0), Begin(0, [])) == [Outcome(8, 0, "ok"), Finished(8, 0)]
+
+
+def test_kept_tasks_do_not_read_a_static_piece_where_it_lay_in_the_last_epoch():
+    sim, runner = Simulation({"x": DATA, "g": np.arange(6.0)}, (1,), static=["g"]), Runner()
+    spec = sim.compile((sim["x"] * sim["g"]).sum(axis=1))
+    for epoch in (1, 2):
+        runner.receive(Load(epoch, 0, [0, 0], STATIC_STEP), spec.program.pack())
+        parts, piece = sim.piece(spec.reads[0], STATIC_STEP)
+        runner.receive(Arrived(STATIC_STEP, 0, parts), static := bytearray(piece))
+        runner.receive(Begin(0, []))
+        runner.receive(Arrived(0, 0, (sent := sim.piece(spec.reads[0], 0))[0]), sent[1])
+        runner.receive(Timestamp(0, 0))
+        emitted = []
+        while runner.next_step() is not None:
+            emitted += runner.work()
+        (value,) = (payload for message, payload in emitted if isinstance(message, Outcome))
+        assert pickle.loads(value) == DATA[0] @ np.arange(6.0)
+        static[:] = bytes(len(static))
 
 
 @pytest.mark.parametrize("first", ["comes late", "is given up", "fails before the call"])

@@ -1,6 +1,7 @@
 """Who does what during one epoch. Every worker holds a copy, so the scheduler can get it back."""
 
 from collections.abc import Set
+from contextlib import suppress
 from typing import Literal, NamedTuple, TypeAlias
 
 from msgspec import Struct
@@ -331,6 +332,15 @@ class JobEntry(Struct, frozen=True, omit_defaults=True):
     def static_step(self) -> int:
         """The job's static arrays travel once, as the piece of a step that no simulation has."""
         return -self.id
+
+
+def places_of(worker: int, primaries: list[int]) -> list[int]:
+    """Where the worker stands in a list that may have an entry for each of thousands of ranks."""
+    places = [-1]
+    with suppress(ValueError):
+        while True:
+            places.append(primaries.index(worker, places[-1] + 1))
+    return places[1:]
 
 
 class Placement(Struct, frozen=True):

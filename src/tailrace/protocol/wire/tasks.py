@@ -7,10 +7,12 @@ The first one counts. Only a state's blobs have a fixed place: right before its 
 All of this holds for each pipeline by itself. An engine runs several, and `Seat` says which one is meant.
 """
 
+from collections.abc import Iterable
 from typing import Literal, TypeAlias
 
 from tailrace.protocol.arrays.shifts import Shift
-from tailrace.protocol.control.jobs import Part, Timestamp
+from tailrace.protocol.control.jobs import COORDINATOR, Part, Timestamp
+from tailrace.protocol.control.placement import places_of
 from tailrace.protocol.control.steering import Numbers
 from tailrace.protocol.state.fresh_copies import Copies
 from tailrace.protocol.state_machine import Message
@@ -40,7 +42,10 @@ class ProgramTable(Message):
 
 
 class Load(Message):
-    """Forget all steps and inputs, and take on the tasks of some partitions. Payload: the program."""
+    """Forget all steps and inputs, and take on the tasks of some partitions. Payload: the program.
+
+    If those are the built-in tasks that it has already, the executor keeps them, bound to their kernels.
+    """
 
     epoch: int
     worker: int
@@ -61,6 +66,17 @@ class Load(Message):
     name: str = ""
     """The name that the process takes, so that `top` and `perf` tell the executors apart."""
     pipeline: int = 0
+
+    @property
+    def partitions(self) -> list[int]:
+        """Those whose tasks the executor takes on."""
+        if self.is_caller:
+            return [COORDINATOR]
+        last = len(self.primaries) - 1
+        return [COORDINATOR if place == last else place for place in places_of(self.worker, self.primaries)]
+
+    def other_workers(self, partitions: Iterable[int]) -> set[int]:
+        return {self.primaries[partition] for partition in partitions} - {self.worker}
 
 
 class Pins(Message):
