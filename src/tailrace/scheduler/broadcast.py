@@ -1,9 +1,9 @@
 """Getting placements and documents to every worker, at a cost that does not grow with their number.
 
 A placement goes as its difference from the one before. That may still grow with the ranks, as documents do,
-so the scheduler sends both to a few workers only. Each of the others is redirected to a worker nearer the top
-of a tree, and asks the scheduler itself if that one does not answer. The workers that lack the placement
-before need a whole one, and so have a tree of their own.
+so the scheduler sends a large one to a few workers only. Each of the others is redirected to a worker nearer
+the top of a tree, and asks the scheduler itself if that one does not answer. The workers that lack the
+placement before need a whole one, and so have a tree of their own.
 
 A new job's document never shares a link with the run states, or all jobs would wait while it is on its way.
 So the root of the relay tree fetches it on a further link.
@@ -17,6 +17,9 @@ from tailrace.protocol.wire import differences
 from tailrace.protocol.wire.messages import Amend, Difference, Fetched, Install, Pull, Redirect, Report
 
 FAN_OUT = 16
+DIRECT_BYTES = 8 << 10
+"""The scheduler sends this much to each worker itself. A peer would need a dial, and answer only once it has
+installed the placement. See journal/an-epochs-second.md."""
 
 
 def sources(members: Sequence[Member]) -> dict[str, str]:
@@ -94,7 +97,7 @@ class Broadcast:
 
     def _send(self, worker: str, names: list[str]) -> None:
         """Has the worker get these items before any later message on its link."""
-        if names and worker in self._sources:
+        if worker in self._sources and sum(len(self._items[name][1]) for name in names) > DIRECT_BYTES:
             self._machine.send(self._links[worker], Redirect(self._sources[worker], names))
         else:
             self.answer(self._links[worker], Pull(names))

@@ -14,6 +14,7 @@ from tests.simulated.seeds import mostly_slow
 from tests.simulated.world import World
 
 NAMES = ("total",)
+DIRECT_BYTES = broadcast.DIRECT_BYTES
 
 
 class Running:
@@ -72,6 +73,7 @@ class Running:
 @pytest.fixture(autouse=True)
 def narrow_tree(monkeypatch):
     monkeypatch.setattr(broadcast, "FAN_OUT", 2)
+    monkeypatch.setattr(broadcast, "DIRECT_BYTES", 0)
 
 
 def test_the_scheduler_s_bytes_for_an_event_grow_no_faster_than_the_cluster():
@@ -94,6 +96,15 @@ def test_workers_get_only_what_has_changed_and_a_newcomer_gets_all():
         whole_bytes = len(differences.between(b"", differences.encode(m.Amend(placement))))
         assert sizes.pop("worker48", whole_bytes) >= whole_bytes
         assert len(sizes) == 47 and max(sizes.values()) < whole_bytes / 2
+
+
+@pytest.mark.parametrize("direct_bytes", [0, DIRECT_BYTES])
+def test_a_small_change_comes_straight_from_the_scheduler(monkeypatch, direct_bytes):
+    monkeypatch.setattr(broadcast, "DIRECT_BYTES", direct_bytes)
+    run, kinds = Running(8), set()
+    run.world.trace = lambda now, end, item: kinds.add(type(item[0]) if type(item) is tuple else None)
+    run.lose_worker()
+    assert (m.Pull in kinds) == (direct_bytes == 0)
 
 
 def test_a_worker_whose_source_is_cut_off_asks_the_scheduler():
