@@ -499,6 +499,8 @@ class Rank(Machine):
     def _from_worker(self, session: RunSession, link: Link, message: Message) -> None:
         links = session.links
         links.let_go_of_older(link)
+        if type(message) is m.Assignment and message.is_unchanged:
+            message = replace(message, clauses=session.assignment.clauses)
         match message:
             case Schedule() if links.is_primary(link):
                 session.hear(message, self.handoff.collected)

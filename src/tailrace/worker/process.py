@@ -223,6 +223,8 @@ class _StoreShell(Shell[Store]):
         """The priority of each executor and helper process."""
         self._contenders: dict[Executor, cpu_shares.Contender] = {}
         """What the executors' present shares of the CPU were worked out from."""
+        self._sized: tuple[object, list[int]] = None, []
+        """The sizes of this worker's pieces, after what they follow from. Most epochs leave that alone."""
         self._obstacle = ""
         """Why the scheduler last could not take this worker on."""
         self._has_stirred = True
@@ -414,7 +416,9 @@ class _StoreShell(Shell[Store]):
             if serving != view.serving:
                 logger.info("benched" if serving else "serving")
             self._locator.others = view.placement.schedulers
-            self._intake.expect(sizes := view.piece_sizes())
+            if self._sized[0] != (share := (view.terms, view.ranks)):
+                self._sized = share, view.piece_sizes()
+            self._intake.expect(sizes := self._sized[1])
             self.spawn(self._arena.prepare(sizes, view.steps_kept, self._idle_room_bytes))
 
     def _is_running(self, join: Join) -> bool:

@@ -10,7 +10,7 @@ from typing import NamedTuple, TypeAlias
 from msgspec.structs import replace
 
 from tailrace.protocol.control.jobs import COORDINATOR, AnalysisSpec, JobSpec
-from tailrace.protocol.control.placement import RESUMED, Pipeline, Placement, Watermark
+from tailrace.protocol.control.placement import RESUMED, Pipeline, Placement, Watermark, places_of
 from tailrace.protocol.control.run_state import Cursor, RunState
 from tailrace.protocol.state.legs import Leg
 from tailrace.protocol.wire.documents import Run, bytes_by_rank
@@ -47,7 +47,7 @@ class View:
         self.workers = placement.members + placement.benched
         self.me = next((i for i, worker in enumerate(self.workers) if worker.id == member), -1)
         self.serving = 0 <= self.me < len(placement.members)
-        self.ranks = [rank for rank, primary in enumerate(placement.primaries) if primary == self.me]
+        self.ranks = places_of(self.me, placement.primaries)
         self.is_sealed = not self.epoch
         """Whether the epoch is over, or there has been none. A sealed worker starts no work."""
         self.committed: dict[int, Watermark] = {}
@@ -116,6 +116,14 @@ class View:
         self._stopped = self.pipelines.keys() - self.analyses.keys()
         self.fed = [analysis for analysis in self.analyses.values() if not analysis.pipeline.draining]
         """The analyses that get this run's steps."""
+        self.terms = (
+            placement.run,
+            [
+                (pipeline.id, static_step, pipeline.steps, priority, pipeline.depth)
+                for pipeline, _, static_step, _, priority in self.fed
+            ],
+        )
+        """While these stay the same, so does each rank's contract."""
         waiting = {analysis.priority for analysis in self.fed if analysis.spec.reads_elements}
         self.summary_readers = {
             analysis.pipeline.id

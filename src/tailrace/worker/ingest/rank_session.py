@@ -43,6 +43,8 @@ class RankSession:
     """For how many ticks the rank has been disconnected, with no control link to another worker either."""
     status: m.RankStatus | None = None
     """The rank's latest status in this epoch."""
+    adoption: tuple[Link, int] | None = None
+    """The link on which that came, and the revision whose contract it names."""
     end_marker: m.EndMarkerCopy | None = None
     gone: bool = False
     """The run is being ended without it, so whatever it brings now comes too late."""

@@ -85,6 +85,8 @@ class Ranks:
 
     def install(self, view: View) -> None:
         before = self._sessions if view.placement.run == self._view.placement.run else {}
+        is_same = view.comes_right_after(self._view) and view.terms == self._view.terms
+        adoptions, revision = {own.adoption for own in before.values()}, self._view.placement.revision
         self._view, self._link_reports = view, {}
         self._control_links.install(view)
         self.pauses = Pauses(self._machine)
@@ -96,7 +98,7 @@ class Ranks:
         self._delivered = self.delivered_steps()
         self._find_proven_votes()
         for link in list(self._control_links.attached):
-            self._route(link)
+            self._route(link, has_contract=is_same and (link, revision) in adoptions)
         self._find_disconnected(self._sessions)
 
     def delivered_steps(self) -> frozenset[int]:
@@ -179,6 +181,7 @@ class Ranks:
             case m.RankStatus() if link == session.link and message.epoch == self._view.epoch:
                 before = session.status
                 session.take(message)
+                session.adoption = link, message.adopted
                 self.has_changed = True
                 self.has_news = self.has_news or is_news(self._sessions, before, session.status or message)
                 if message.room and not (
@@ -187,6 +190,7 @@ class Ranks:
                     self._excess.admit()
                 self._send_schedule_if_due(attach.rank, session)
             case m.Have() if not self._view.is_sealed:
+                self.has_news |= bool(message.granted or message.excess)
                 for key, size_bytes in message.granted:
                     if _may_send(attach.rank, key):
                         self._excess.hold(key, size_bytes)
@@ -217,7 +221,8 @@ class Ranks:
                     self._share(key)
 
     def take_link_report(self, worker: int, report: m.LinkReport) -> None:
-        self._link_reports[worker] = report
+        before, self._link_reports[worker] = self._link_reports.get(worker), report
+        self.has_news |= bool(report.closed or (before and before.closed))
         self._find_disconnected(self._sessions)
 
     def lost_witness(self, worker: int) -> None:
@@ -470,7 +475,7 @@ class Ranks:
         session.gone, self.has_changed = session.end_marker is None, True
         self._tell(session, m.Route(self._view.epoch, None, is_dismissal=True))
 
-    def _route(self, link: Link) -> None:
+    def _route(self, link: Link, *, has_contract: bool = False) -> None:
         if self._control_links.route(link):
             rank = self._control_links.attached[link].rank
             session = self._sessions[rank]
@@ -478,7 +483,7 @@ class Ranks:
             if session.gone:
                 self._dismiss(session)
             else:
-                self._tell(session, self._assignment(rank))
+                self._tell(session, self._assignment(rank, is_unchanged=has_contract))
                 self._send_schedule(rank, session)
 
     def _send_schedule_if_due(self, rank: int, session: RankSession) -> None:
@@ -497,11 +502,11 @@ class Ranks:
         session.cast = session.cast and session.cast.intersection(offer.id for offer in schedule.offers)
         self._tell(session, schedule.for_rank(rank))
 
-    def _assignment(self, rank: int) -> m.Assignment:
+    def _assignment(self, rank: int, *, is_unchanged: bool = False) -> m.Assignment:
         view = self._view
         clauses: list[Clause] = []
         brought: set[str] = set()
-        for pipeline, spec, static_step, _, priority in view.fed:
+        for pipeline, spec, static_step, _, priority in () if is_unchanged else view.fed:
             if reads := spec.reads.get(rank):
                 lists = {key: spec.index_lists[key] for key in sorted(documents.lists_of(reads) - brought)}
                 sums = {key: spec.sum_programs[key] for key in sorted(documents.programs_of(reads) - brought)}
@@ -511,8 +516,9 @@ class Ranks:
         if view.run and not (self._sizes and self._sizes.run == view.run.id):
             self._sizes = BlockSizes(view.run)
         sizes = self._sizes.of(rank) if self._sizes else (0, 0)
+        heading = view.epoch, view.placement.revision
         return m.Assignment(
-            view.epoch, view.placement.revision, clauses, self._is_run_small(), block_bytes=sizes
+            *heading, clauses, self._is_run_small(), block_bytes=sizes, is_unchanged=is_unchanged
         )
 
     def _is_run_small(self) -> bool:

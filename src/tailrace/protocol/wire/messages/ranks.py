@@ -71,6 +71,8 @@ class Assignment(Message):
     """As in `Beat`, for the steps that come before the first."""
     block_bytes: tuple[float, float] = (0, 0)
     """What the rank's changing arrays have, and the most that those of any rank on its machine have."""
+    is_unchanged: bool = False
+    """The rank has said on this link that it has the same clauses already, so they are left out."""
 
 
 class Complaint(Message):
