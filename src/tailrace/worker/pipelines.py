@@ -243,9 +243,9 @@ class Pipelines:
         self._with_new_states.add(key.pipeline)
 
     def bytes_by_rank(self) -> Counter[int]:
-        """What each of this worker's ranks has lately sent for a step."""
+        """What each of this worker's ranks has lately sent for a step. No plan counts mere summaries."""
         fed = (driver for driver in self.drivers.values() if not driver.analysis.pipeline.draining)
-        sent = _by_rank(driver.tile_bytes for driver in fed)
+        sent = _by_rank(driver.tile_bytes for driver in fed if driver.analysis.spec.reads_elements)
         return sent | self._services.ranks.particle_bytes(self._view.analyses.keys())
 
     def particle_bytes(self) -> dict[int, dict[int, int]]:

@@ -44,12 +44,14 @@ from tailrace.worker.storage.programs import Programs
 from tailrace.worker.storage.replicas import MADE_BY_STEPS, Item, Replicas
 from tailrace.worker.view import View
 
-_FROM_RANKS = m.Join | m.Attach | m.RankStatus | m.Replicate | m.AnyCopy | m.Beat
+_FROM_RANKS = m.Join | m.Attach | m.RankStatus | m.Have | m.Replicate | m.AnyCopy | m.Beat
 _FROM_EXECUTORS = (
     tasks.Seat | tasks.Value | tasks.Carried | tasks.Rebuilt | states.Blob | tasks.Outcome | tasks.Finished
 )
 _FROM_OTHERS = (
     m.Routed
+    | m.Hello
+    | m.LinkReport
     | m.Want
     | m.Got
     | m.Saved
@@ -194,6 +196,8 @@ class Store(Machine):
         return m.Register(self.member, self._sealed + is_installed, self.leaving, self.view.placement.cluster)
 
     def receive(self, link: Link, message: Message, payload: Payload) -> None:
+        if self._peers.stops_at_fence(link, message):
+            return
         if type(message) not in _ROUTINE:
             self._needs_review = True
         if type(message) is m.Ping and self._ranks.owns(link):
@@ -214,8 +218,6 @@ class Store(Machine):
             self.departure.hear(link, message)
         elif self._helpers.owns(link):
             self._helpers.receive(link, message, payload)
-        elif self._peers.stops_at_fence(link, message):
-            pass
         elif link in self._peers.workers:
             self._from_peer(link, message, payload)
         elif link in (self._scheduler_link.link, self._downloads.link):
@@ -452,8 +454,11 @@ class Store(Machine):
     def _from_peer(self, link: Link, message: Message, payload: Payload) -> None:
         worker = self._peers.workers[link]
         match message:
-            case m.ItemCopy(m.Key(m.Kind.PROGRAM)) if self._programs.receive(message, payload):
-                pass
+            case m.ItemCopy(m.Key(m.Kind.PROGRAM) as key):
+                if not self._programs.receive(message, payload):
+                    self._replicas.take(link, [(message, payload, {})])
+                if not self._programs.awaits_fragment(key.pipeline):
+                    self.pipelines.load_fetched()
             case states.Blob():
                 self._incoming.add_blob(link, message, payload)
             case m.ItemCopy():
@@ -469,6 +474,7 @@ class Store(Machine):
                 self._needs_review |= not self._replicas.settled
                 self._replicas.confirm(worker, message.keys)
             case m.Have():
+                self._needs_review = True
                 self.send(link, m.Got(self._replicas.consider(link, message, shared=not message.is_leftover)))
             case m.Want():
                 self._replicas.supply(link, message.keys)

@@ -4,6 +4,7 @@ from collections import Counter
 
 import pytest
 
+from tailrace.protocol.wire import fragments
 from tailrace.protocol.wire import messages as m
 from tailrace.worker.state_machine import Store
 from tests.simulated.story import SIZE, Story
@@ -31,6 +32,48 @@ def test_a_seal_that_changes_nothing_keeps_the_links_of_the_relay_tree():
 def test_such_a_seal_wakes_each_rank_from_its_primary_alone():
     story = Story(workers=4)
     assert Counter(map(type, traffic_of_a_seal(story)))[m.Route] == SIZE
+
+
+def test_such_a_seal_sends_no_rank_its_clauses_again():
+    story = Story(workers=4)
+    story.world.run(2)
+    assignments = [message for message in traffic_of_a_seal(story) if isinstance(message, m.Assignment)]
+    assert [assignment.clauses for assignment in assignments] == [[]] * SIZE
+    assert story.finish() == []
+
+
+def test_a_rank_that_has_yet_to_confirm_its_clauses_gets_them_again(monkeypatch):
+    story = Story(workers=4)
+    story.world.run(2)
+    story.simulation.pause()
+    story.cluster.submit(200, SIZE, ("total",))
+    assert story.world.run(
+        5, lambda: all(200 in node.machine.view.analyses for node in story.cluster.workers)
+    )
+    sent, send = [], Store.send
+    monkeypatch.setattr(Store, "send", lambda *arguments: sent.append(arguments[2]) or send(*arguments))
+    epoch = story.scheduler.placement.epoch
+    story.scheduler.seal()
+    assert story.world.run(5, lambda: all(node.machine.view.epoch > epoch for node in story.cluster.workers))
+    assert [len(message.clauses) for message in sent if isinstance(message, m.Assignment)] == [2] * SIZE
+
+
+def test_a_worker_loads_the_programs_of_its_new_ranks_as_soon_as_they_come(monkeypatch):
+    monkeypatch.setattr(fragments, "INLINE_BYTES", 0)
+    monkeypatch.setattr(fragments, "FRAGMENT_BYTES", 300)
+    story, from_peer, still_fetching = Story(workers=1), Store._from_peer, []
+
+    def note_fragment(store, link, message, payload):
+        from_peer(store, link, message, payload)
+        if type(message) is m.ItemCopy and message.key.kind is m.Kind.PROGRAM and not store._programs._asked:
+            still_fetching.extend(driver.fetching for driver in store.pipelines.drivers.values())
+
+    monkeypatch.setattr(Store, "_from_peer", note_fragment)
+    for _ in range(3):
+        story.cluster.add_worker()
+    assert story.world.run(10, story.cluster.is_repaired)
+    assert story.finish() == []
+    assert still_fetching and not any(still_fetching)
 
 
 def test_results_and_states_that_stay_with_their_holders_are_not_offered_again():

@@ -64,6 +64,9 @@ class Programs:
         is_kept = analysis or self._view.is_of_transcript(key)
         return not (is_kept and self._view.me in self._view.holders(key))
 
+    def awaits_fragment(self, pipeline: int) -> bool:
+        return any(key.pipeline == pipeline for key in self._asked)
+
     def lacking(self, keys: list[m.Key]) -> None:
         """The coordinator has yet to get these, so they are asked for again later."""
         self._asked.difference_update(keys)
