@@ -63,7 +63,7 @@ Whole bodies with Reno carried up to a fifth more, with 9 late alerts of 120. Pr
 
 ## The clock of the lulls
 
-A worker counts seconds from its own start. Each heartbeat to a peer carries that count, and a worker that hears a higher one takes it over. A heartbeat that has waited in a queue only seems older, so it does no harm.
+A worker counts seconds from its machine's time of day. It first counted from its own start, and did so in the runs above, but then even machines whose clocks agree began out of step. Each heartbeat to a peer carries that count, and a worker that hears a higher one takes it over. A heartbeat that has waited in a queue only seems older, so it does no harm.
 The error is the least delay on each hop between workers. The limit of 100 ms on a measured round trip was there for clocks that disagree, and is now 0.4 s.
 
 ## Shares

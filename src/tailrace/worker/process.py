@@ -210,6 +210,7 @@ class _StoreShell(Shell[Store]):
         self._started_bytes = self._private_bytes
         self.pump: Pump = Pump()
         self._intake = Intake(self.connections, working_s=self.pump.working_s)
+        self._intake.grants.budget.hear_clock(time.time())
         self._link_timer = LinkTimer(self._intake, self._test_link, machine.view)
         self._landings = landings.LandingTiles(self._arena, self.connections)
         self._deposits = Deposits(self._arena, self._make_room_and_take)

@@ -51,6 +51,16 @@ def test_workers_that_started_at_any_time_wake_their_ranks_at_the_same_moments()
         assert moments_of_heartbeats(started_at, lateness_s) == [1000.7, 1001.1, 1001.5, 1001.9]
 
 
+def test_workers_that_started_at_any_time_keep_the_same_lulls_before_their_first_heartbeat():
+    async def clock_of_a_new_worker(now):
+        with mock.patch.object(process, "Arena"), mock.patch.object(process.time, "time", lambda: now):
+            shell = process._StoreShell(DrivenStore().machine, "127.0.0.1", scheduler="", token="")
+        return shell._intake.grants.budget.shared_s
+
+    for now in 1e6, 2e6:
+        assert asyncio.run(clock_of_a_new_worker(now)) == pytest.approx(now, abs=100)
+
+
 def events_after_two_tiles(then, deliver=None):
     """What the state machine gets if `then` follows in the same turn of the event loop."""
     store, events = DrivenStore(), []
