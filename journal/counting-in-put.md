@@ -56,6 +56,14 @@ The ADIOS2 engine and the C library ran in turn with 0.8.0 on the idle EPYC. The
 
 Each pair of ranges overlaps, though the new medians are a little higher.
 
+`benchmarks.languages` puts ghosted views. It ran twice in turn on three cores of a busy Xeon, here with `wait=False`. At 48 MB, 0.8.0's runs were cut off by our time limit.
+
+| | 4 KiB: 0.8.0 | Now | 1 MiB: 0.8.0 | Now |
+|---|---|---|---|---|
+| Python | 0.060, 0.058 | 0.063, 0.050 | 0.228, 0.221 | 0.229, 0.227 |
+| C | 0.050, 0.053 | 0.049, 0.048 | 0.206, 0.212 | 0.196, 0.225 |
+| Fortran | 0.054, 0.051 | 0.053, 0.050 | 0.187, 0.199 | 0.220, 0.187 |
+
 ## What stands in the way
 
 A put of 1 KiB takes 40 µs with cold caches, and a fifth of S's put is that. Its profile is flat: over half lies in small functions of CPython that parse arguments and lend buffers, and none has a tenth.

@@ -55,6 +55,16 @@ A step's sums already shared one pass. Now a sum of products is one loop with it
 These five were timed only together. The machine's load moves a figure by a fifth, so only the moments in C order have surely gained. Fetching further ahead, or only into the second cache, made no difference.
 The estimate that chooses between summing and sending is unchanged.
 
+With all of these, `benchmarks.moments` ran twice in turn with the code before them, on the same three cores. The stall was 7.3 to 8.9 ms on both sides.
+
+| A rank's CPU ms for a step | Before | After |
+|---|---|---|
+| Python | 22.0, 23.5 | 16.2, 16.4 |
+| C | 22.5, 21.5 | 15.5, 15.9 |
+| Fortran | 24.2, 23.4 | 20.1, 21.1 |
+
+The first put, which runs in Python, took 17 to 32 ms, against 14 to 21 before. That was not traced.
+
 ## Beside 0.8.0
 
 `c074f04e` and `72f30e85` ran in turn on an idle EPYC, three times each ([the script](stall-languages.sh)). Times are in ms.
