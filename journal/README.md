@@ -138,6 +138,7 @@ Each bug has [an entry of its own](bugs/INDEX.md), and designs that lost lie bes
 | [pulses.md](pulses.md) | How is a silent fault noticed in 0.4 s, without evicting a busy worker? |
 | [excuses.md](excuses.md) | How is a busy worker told from a lost one? |
 | [cheap-installs.md](cheap-installs.md) | What does a new epoch leave alone? |
+| [an-epochs-second.md](an-epochs-second.md) | Where does an epoch's second go? |
 | [leadership.md](leadership.md) | Who leads |
 | [ahead-of-the-log.md](ahead-of-the-log.md) | When an epoch may begin without its entry in the leadership log. |
 | [takeover.md](takeover.md) | What may a scheduler believe after it has been out of touch? |
