@@ -87,3 +87,11 @@ That fits [a put whose bridge's thread holds the GIL without a core](7161-the-st
 | A lower job that waits for its directory | By reading, the home writes its remark only after it has opened the cluster. | It waits for the remark. |
 
 The mended tests then passed ten times each with the product's delays.
+
+Repeating the tests that came with the speed work found three more.
+
+- The test of dropped results after a crash read a large result that the last worker may drop first, and failed one run in ten. That step's results are now small, all fourteen are read, and a large step follows.
+- A save right after a run's end missed a reversal of the clock, in five runs of ten. That was the product's fault (8013), and after `72787018` all of 80 runs passed.
+- A worker passed its memory limit: [9940](9940-granted-copies-pass-the-memory-limit.md).
+
+`test_the_scheduler_is_paused_then_restarted` failed once with four clusters on four cores. A put took 0.316 s, of which 0.112 s were without a core. That was not chased.

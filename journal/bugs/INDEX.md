@@ -68,6 +68,7 @@ This page is generated. [The README](README.md) explains it.
 | [517](517-hung-analyses-starve-a-healthy-one.md) | Several hung analyses starve a healthy one | stops |
 | [521](521-lower-priority-holds-back-higher.md) | A lower priority holds a higher one back in three more ways | promise |
 | [705](705-tests-that-fail-now-and-then.md) | Tests that fail by chance | promise |
+| [9940](9940-granted-copies-pass-the-memory-limit.md) | Large results take a worker past its limit while their copies wait for grants | promise |
 | [881](881-earlier-exit-handler.md) | An exit handler from before `tailrace_open` finds its bridge closed | promise |
 | [982](982-lower-job-benches-workers.md) | A lower job's missing module keeps workers from the higher jobs | promise |
 | [1366](1366-installed-setting-is-ignored.md) | A changed number in an installed package is still ignored | wrong |

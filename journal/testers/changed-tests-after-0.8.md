@@ -23,3 +23,15 @@ The story of 521 with the lower job, by how many times too slow the link is:
 | `3622ce58` | passes | passes | **skips** | **passes** | skips | skips | skips |
 
 So the border lies where it did, and 2.2 passes by the luck of its timing.
+
+## From `3622ce58` to `72787018`
+
+| The test | The change | As strict? |
+|---|---|---|
+| Skewed clocks in `test_path_budget.py` | The workers rest for 4 s before the load. | No. Without the rest the queue stays at 0.40 s, against a limit of 0.08 s. Its author has since kept 8033 open for that. |
+| A calm link in `test_grants.py` | Its pieces of 48 MB became 20 MB. | It follows the product, which now grants such large steps. A new test bounds their time. |
+| Windows and turns in `test_step_timer.py` and `test_connection.py` | They were deleted. | Their mechanism is gone. `test_grants.py` has the order of steps and the short queue. |
+| Sums in `test_sums_in_the_simulation.py` and `test_catch_up.py` | They follow the summing thread. | Yes, but a step of 15 ms with sums is no longer waited for. |
+| Dropped results in `test_large_results.py`, and the case of 8038 | They have 14 and 16 analyses in place of 12. | Yes. Twelve now lose nothing, which a new test demands. |
+| `test_fuzz.py` | It spares the watched job every form of cancel. | Yes. The message has a new field. |
+| The search for a planted bug in `test_seeds.py` | It begins at another seed. | Yes. It tries the same 400. |
