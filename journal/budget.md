@@ -12,7 +12,7 @@
 
 ## The rule
 
-The wall clock, the limit of 100 ms and the windows [have since gone](one-control.md).
+The need for clocks that agree, the limit of 100 ms and the tiles' windows [have since gone](one-control.md).
 
 `worker/ingest/budget.py` has it. A budget is 1.25 round trips of the rate, and a part of the queue.
 

@@ -1,6 +1,6 @@
 # Sharing a full link
 
-Windows alone no longer keep a full link's queue short: see [grants](grants.md). The windows [have since gone](one-control.md).
+Windows alone no longer keep a full link's queue short: see [grants](grants.md). The tiles' windows [have since gone](one-control.md).
 
 ## Problem
 

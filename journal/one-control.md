@@ -6,7 +6,8 @@ Four things steered a link in 0.8.0: Reno, clamps on TCP's windows, adaptive tur
 Copies between workers escaped all but the clamps, and so did a calm link ([8701](bugs/8701-slow-link-evicts-living-workers.md)).
 A design review proposed that grants choose only the order, of whole bodies and 16 at a time, and that TCP choose the rate. We expected to delete the budget.
 
-**It stays, because both simpler designs lost.** The clamps, the adaptive turns and the wall clock have gone, and copies now wait for grants.
+**It stays, because both simpler designs lost.** The adaptive turns have gone, and the workers' clocks need not agree. All tiles now wait for grants, also their second copies, and have no clamp.
+Results and states keep the clamp of 0.8.0, because [grants for them broke the memory limit](bugs/9940-granted-copies-pass-the-memory-limit.md). The runs below still granted those too.
 
 ## Options
 
@@ -85,7 +86,7 @@ Equal shares won on one shaped link and lost on separate machines. So an earlier
 
 ## Copies between workers
 
-The links for tiles and for large values obey grants. The control link does not, and carries nothing over 256 kB.
+The link for tiles obeys grants, and that for large values did at first. The control link does not, and carries nothing over 256 kB.
 
 - **A worker cuts its payload into bodies where the grant ends.** A rank stops in the middle of a body. Two workers that did so would each be unable to send the other a grant.
 - **A copy begins with 32 kB, and may have as much more under way as its link has just brought.** With a share of the budget, 16 fast workers could each ask a slow machine for megabytes. The run of 8701 before this rule had no alert for 41 s, though that may have been bug 9800.
@@ -104,4 +105,4 @@ With 32 small ranks, which need no grants, the workers took 93 to 94 ms of CPU t
 - A budget of two round trips, and a round trip that any grant after a lull could lengthen, made that worse: the flood's queue was taken for the path, and stayed for 20 s. Bug 9800 may have had a part in that. What free ranks have sent now counts as granted, so nothing is measured until it has come.
 - [7460](bugs/7460-a-deep-foreign-queue-crowds-a-worker-out.md) stays open. The review was right that a control by delay gives way to a greedy stream.
 - Workers that flood a hop before they have exchanged heartbeats may never agree on the clock: see [8033](bugs/8033-budget-misjudges-a-longer-path.md).
-- Tests of a link (0.3 s) and downloads of programs have no grants.
+- Results, states, tests of a link (0.3 s) and downloads of programs have no grants.

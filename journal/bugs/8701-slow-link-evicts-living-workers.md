@@ -12,7 +12,7 @@ No grant limits a link that was calm, nor each epoch's copies and dials. The tes
 
 ## Fix
 
-Copies between workers [now wait for grants](../one-control.md), and a test of the link [no longer runs on through an epoch](9800-a-link-test-runs-on-through-an-epoch.md).
+Second copies of tiles [now wait for grants](../one-control.md), and a test of the link [no longer runs on through an epoch](9800-a-link-test-runs-on-through-an-epoch.md).
 The tester's script still fails: in two runs the worst alert came after 8 and 10 s, with 4 and 6 evictions. Before, it came after 5 to 25 s.
 
 What is left on the links is one step. Ranks need no grant while steps come quickly, so the first step after the slowdown is already in their sockets, and fills the queue for 7 s.

@@ -1,28 +1,38 @@
-# 9940: Large results take a worker past its limit while their copies wait for grants
+# 9940: Large results take a worker past its limit on starved cores
 
-State: open. Harm: promise. Found by the checker of the tests, a model, who repeated a test.
+State: partly fixed. Harm: promise. Found by the checker of the tests, a model, who repeated a test.
 
 ## How it showed
 
-Twelve analyses return 18 MB each, of no declared size, on two workers of 500 MB. Four such tests ran at a time on four cores of a busy machine, and the rows were not all measured at the same time.
+Twelve analyses return 18 MB each, of no declared size, on two workers of 500 MB. With four such tests on four cores of a busy machine, 6 of 35 runs passed the limit once results between workers waited for grants (`1bc08287`).
+Without those grants, 0 of 22 did. But those runs were not made at the same time, so the lead ran four versions side by side, twelve times each, at a load of about 60 on 32 cores.
 
-| The code | Runs | Over the limit | Peaks that were noted (MB) |
-|---|---|---|---|
-| `3622ce58` | 14 | 0 | 453 to 484 |
-| `72787018` | 29 | 4 | 460 to 520 |
-| That, without the fix of 8038 | 6 | 2 | 452 to 513 |
-| That, with the fix of 8038 and without grants between workers | 8 | 0 | 452 to 484 |
+| The code | Over the limit | Peaks in MB: least, median, most |
+|---|---|---|
+| `3622ce58`, before the new grants | 1 | 457, 482, 503 |
+| Results wait for grants | 5 | 467, 497, 525 |
+| **They do not** | 0 | 452, 470, 494 |
+| That, without the fix of 8038 | 1 | 454, 471, 538 |
 
-One of the four failures is known only as a failure of that test, without its peak.
+The third row's code also passed the limit in 2 of 20 runs just before, by up to 6 MB.
 
 ## Cause
 
-It is not traced. The table points to `1bc08287`, since which copies between workers wait for grants. The first guess, the fix of 8038, was wrong.
+There are two. With grants the store's part of the peak was about 10 MB larger, probably because a result stays uncommitted for longer, and so cannot be dropped.
+The other is older. In every run above the limit, two executors held a result's temporaries at once, beside a store that was full. Why they overlap so far on starved cores is not traced.
 
 ## Fix
 
-None. The last row had the two calls of `use_grants` in `worker/process.py` removed, and no other test ran on it.
+Results and states no longer wait for grants, and have the limited window of 0.8.0 again. That cures the first cause. The second is open.
+
+## Cost
+
+A link between workers has one of two controls, by what it carries. Results and states share a slow link with the granted tiles, and are not counted in their budget.
 
 ## Test
 
-`test_a_worker_stays_within_its_limit_beside_many_results_of_no_declared_size[12]` in `tests/cluster/worker/test_large_results.py` fails by chance.
+`test_a_worker_stays_within_its_limit_beside_many_results_of_no_declared_size[12]` in `tests/cluster/worker/test_large_results.py`. It is unchanged, and not marked, since it fails only on starved cores.
+
+## What did not work
+
+The first guess was the fix of 8038, and the last row shows that it was wrong.

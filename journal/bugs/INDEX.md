@@ -55,7 +55,7 @@ This page is generated. [The README](README.md) explains it.
 | [9602](9602-state-may-not-share-a-factory.md) | A state is refused for the factory of its `defaultdict` | stops |
 | [9900](9900-higher-sum-lacks-room-beside-slow-lower-sums.md) | A higher job that sums skips steps beside a lower job's slow sums | promise |
 
-## Partly fixed: 54
+## Partly fixed: 55
 
 | Number | Bug | Harm |
 |---|---|---|
@@ -68,7 +68,6 @@ This page is generated. [The README](README.md) explains it.
 | [517](517-hung-analyses-starve-a-healthy-one.md) | Several hung analyses starve a healthy one | stops |
 | [521](521-lower-priority-holds-back-higher.md) | A lower priority holds a higher one back in three more ways | promise |
 | [705](705-tests-that-fail-now-and-then.md) | Tests that fail by chance | promise |
-| [9940](9940-granted-copies-pass-the-memory-limit.md) | Large results take a worker past its limit while their copies wait for grants | promise |
 | [881](881-earlier-exit-handler.md) | An exit handler from before `tailrace_open` finds its bridge closed | promise |
 | [982](982-lower-job-benches-workers.md) | A lower job's missing module keeps workers from the higher jobs | promise |
 | [1366](1366-installed-setting-is-ignored.md) | A changed number in an installed package is still ignored | wrong |
@@ -114,6 +113,7 @@ This page is generated. [The README](README.md) explains it.
 | [8954](8954-give-up-discards-steps-that-the-ranks-held.md) | `give-up` discards steps that only the ranks held | lost |
 | [9105](9105-rooms-for-particles-exceed-the-worker.md) | The third priority that reads particles is refused on any worker | stops |
 | [9401](9401-old-state-goes-on-on-a-single-block.md) | An earlier release's state behind values for each block goes on on a single block | wrong |
+| [9940](9940-granted-copies-pass-the-memory-limit.md) | Large results take a worker past its limit on starved cores | promise |
 
 ## Fixed: 1358
 

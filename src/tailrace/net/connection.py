@@ -210,6 +210,11 @@ class Connection(asyncio.BufferedProtocol):
         return self._listener is not None and (is_unannounced or not self.proven)
 
     @property
+    def is_in_transfer(self) -> bool:
+        """Whether a payload has partly come over the network."""
+        return self.token is not None and self._reader is not None and self._reader.unfilled is not None
+
+    @property
     def has_payload(self) -> bool:
         """For `allocate` to ask: whether the payload has come over the network with its message."""
         return bool(self._inner_readers) and cast(FrameReader, self._inner_readers[0]).has_payload
@@ -233,6 +238,11 @@ class Connection(asyncio.BufferedProtocol):
         if self._segments and self._segments.granted != total_bytes:
             self._segments.granted, self._segments.owes_header = total_bytes, True
             self.drain()
+
+    def limit_window(self, bytes_per_s: float) -> None:
+        """Keeps a peer that can send at this rate from filling the network's queues."""
+        if not self._is_closing():
+            sockets.limit_window(self._socket, bytes_per_s)
 
     @property
     def is_unanswered(self) -> bool:

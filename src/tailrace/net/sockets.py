@@ -5,6 +5,7 @@ import errno
 import os
 import socket
 import struct
+import sys
 from contextlib import suppress
 
 from tailrace.protocol.state_machine import Ending
@@ -16,6 +17,15 @@ CONTROL_LINK_RETRY_MS = 2000
 LEAST_RETRY_US = 12_000
 """The shortest wait before a packet of a large payload is sent again. The kernel's own is 200 ms."""
 PROBE_S = 1
+QUEUE_S = 0.02
+"""How long the bytes of a link with a limited window may keep other packets waiting in the network."""
+ROUND_TRIPS = 2
+"""A window holds this many round trips of the rate. With one, the rate could barely grow on a long link."""
+LEAST_WINDOW_SEGMENTS = 4
+"""With fewer packets under way, TCP would notice a loss only by a timeout."""
+LEAST_WINDOW_BYTES = 128 << 10
+"""With less, other programs' traffic, which does fill the queue, would crowd the link out."""
+MOST_WINDOW_BYTES = 1 << 30
 
 # These are Linux's numbers, which the `socket` module does not name.
 IP_RECVERR = 11
@@ -26,6 +36,7 @@ TCP_RTO_MIN_US = 45
 TCP_CLOSE_WAIT = 8
 SINCE_HEARD_MS = struct.Struct("52xII")
 """The start of `tcp_info`, which ends with the times since the last data and the last acknowledgement."""
+TCP_INFO_MIN_RTT_US = slice(148, 152)
 
 
 def use_reno(sock: socket.socket) -> None:
@@ -109,6 +120,27 @@ def make_control_link(sock: socket.socket) -> None:
     sock.setsockopt(socket.IPPROTO_TCP, socket.TCP_USER_TIMEOUT, CONTROL_LINK_TIMEOUT_MS)
     with suppress(OSError):  # Before Linux 6.15, retries after a long cut are up to two minutes apart.
         sock.setsockopt(socket.IPPROTO_TCP, TCP_RTO_MAX_MS, CONTROL_LINK_RETRY_MS)
+
+
+def round_trip_s(sock: socket.socket) -> float:
+    """The least that the kernel has measured lately."""
+    info = sock.getsockopt(socket.IPPROTO_TCP, socket.TCP_INFO, TCP_INFO_MIN_RTT_US.stop)
+    return int.from_bytes(info[TCP_INFO_MIN_RTT_US], sys.byteorder) / 1e6
+
+
+def limit_window(sock: socket.socket, bytes_per_s: float) -> None:
+    """Lets the peer have only as much under way as this rate needs to double, and `QUEUE_S` more.
+
+    Left alone, TCP sends more until the slowest hop's queue overflows. Every other packet on that hop then
+    waits behind the whole queue, or is dropped. The kernel may widen the window again, so repeat the call.
+    """
+    segment_bytes = sock.getsockopt(socket.IPPROTO_TCP, socket.TCP_MAXSEG)
+    window_bytes = max(
+        round(bytes_per_s * (ROUND_TRIPS * round_trip_s(sock) + QUEUE_S)),
+        LEAST_WINDOW_SEGMENTS * segment_bytes,
+        LEAST_WINDOW_BYTES,
+    )
+    sock.setsockopt(socket.IPPROTO_TCP, socket.TCP_WINDOW_CLAMP, min(window_bytes, MOST_WINDOW_BYTES))
 
 
 def keep_probing(sock: socket.socket) -> None:

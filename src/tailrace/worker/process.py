@@ -395,7 +395,7 @@ class _StoreShell(Shell[Store]):
             self.follow_contact()
         if isinstance(message, Attach) and message.bulk:
             self._intake.attach(link)
-        elif isinstance(message, Hello) and message.channel is not PeerChannel.CONTROL:
+        elif isinstance(message, Hello) and message.channel is PeerChannel.TILES:
             self.connections[link].use_grants(self._intake.hear_request)
         elif isinstance(message, Attach):
             self.connections[link].make_control_link()
@@ -490,7 +490,7 @@ class _StoreShell(Shell[Store]):
         elif isinstance(message, Blob | ItemCopy | StateCopies) and self._may_lend(payload):
             to.may_lend = self._may_lend
             to.send(message, payload)
-        elif isinstance(message, Hello) and message.channel is not PeerChannel.CONTROL:
+        elif isinstance(message, Hello) and message.channel is PeerChannel.TILES:
             to.use_grants(self._intake.hear_request)
             to.send(message)
         elif isinstance(message, Order):
@@ -560,6 +560,7 @@ class _StoreShell(Shell[Store]):
         for connection in self.connections.values() if self.pump.is_busy else ():
             connection.count_pumped()
         self._intake.tick()
+        self._intake.limit_windows(self._link_timer.bytes_per_s)
         self._step_timer.tick(time.monotonic(), self.machine.view)
         self._meter.tick()
         self.follow_contact()

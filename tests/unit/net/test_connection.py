@@ -2,7 +2,9 @@
 
 import asyncio
 import socket
+import struct
 from itertools import product
+from unittest import mock
 
 import numpy as np
 import pytest
@@ -110,6 +112,32 @@ def test_a_long_message_needs_no_grant():
         server.close()
 
     uvloop.run(exchange())
+
+
+def test_a_window_holds_a_moment_of_the_rate_and_never_less_than_a_few_packets():
+    with (
+        socket.create_server(("127.0.0.1", 0)) as server,
+        socket.create_connection(server.getsockname()),
+        server.accept()[0] as receiver,
+    ):
+
+        def window_bytes(bytes_per_s):
+            sockets.limit_window(receiver, bytes_per_s)
+            return receiver.getsockopt(socket.IPPROTO_TCP, socket.TCP_WINDOW_CLAMP)
+
+        segment_bytes = receiver.getsockopt(socket.IPPROTO_TCP, socket.TCP_MAXSEG)
+        assert window_bytes(0) == max(4 * segment_bytes, sockets.LEAST_WINDOW_BYTES)
+        assert 1e8 * sockets.QUEUE_S <= window_bytes(1e8) < sockets.MOST_WINDOW_BYTES
+        assert window_bytes(1e15) == sockets.MOST_WINDOW_BYTES
+
+
+def test_a_window_lets_the_rate_double_on_a_link_with_a_long_round_trip():
+    info, receiver = bytearray(sockets.TCP_INFO_MIN_RTT_US.stop), mock.Mock()
+    info[sockets.TCP_INFO_MIN_RTT_US] = struct.pack("I", 200_000)
+    receiver.getsockopt = lambda level, option, *_: info if option == socket.TCP_INFO else 1448
+    sockets.limit_window(receiver, 1e8)
+    _, _, window_bytes = receiver.setsockopt.call_args.args
+    assert window_bytes / 0.2 >= 2e8
 
 
 def test_both_ends_use_reno_from_their_first_packet():

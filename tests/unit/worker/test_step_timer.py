@@ -235,6 +235,16 @@ def test_a_rank_of_an_earlier_run_is_not_named_as_the_slowest():
     assert worker.timing.slowest_rank is None
 
 
+def test_a_state_that_is_on_its_way_is_limited_by_the_capacity_of_the_link_once_that_is_known():
+    state, granted_tile = mock.Mock(is_in_transfer=True, asks=None), mock.Mock(is_in_transfer=True)
+    intake = Intake({0: state, 1: granted_tile, 2: mock.Mock(is_in_transfer=False, asks=None)})
+    intake.limit_windows(inf)
+    state.limit_window.assert_not_called()
+    intake.limit_windows(25e6)
+    state.limit_window.assert_called_once_with(25e6)
+    granted_tile.limit_window.assert_not_called()
+
+
 class Tasks:
     """An executor that gets a step every 5 s, and whose windows are as long."""
 

@@ -1,4 +1,4 @@
-"""Granting the large payloads that ranks and other workers may send to a worker. This module does no I/O.
+"""Granting the tiles that ranks and other workers may send to a worker. This module does no I/O.
 
 Left alone, their senders fill the queue of the slowest hop, where summaries and heartbeats then wait or are
 dropped. So a worker grants only as much as keeps the path full (`budget.py`), highest priority first, and

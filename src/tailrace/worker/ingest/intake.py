@@ -3,6 +3,7 @@
 import asyncio
 from collections import deque
 from collections.abc import Callable, Mapping
+from math import inf
 from time import monotonic
 from typing import NamedTuple
 
@@ -132,6 +133,16 @@ class Intake:
         unready = filter(None, map(self._connections.get, self._unready))
         for connection in (*self.grants.waiting(ranks=True), *unready):
             connection.heard = not connection.is_hopeless
+
+    def limit_windows(self, link_bytes_per_s: float) -> None:
+        """Divides the link's capacity, once that is known, among the results and states that are coming.
+
+        They have no grants, since results of no declared size would pass the memory limit while they wait.
+        """
+        if link_bytes_per_s < inf:
+            coming = [own for own in self._connections.values() if own.is_in_transfer and not own.asks]
+            for connection in coming:
+                connection.limit_window(link_bytes_per_s / len(coming))
 
     def waiting_workers(self) -> set[Link]:
         """The links on which other workers lack a grant. They have not stalled, but show no life either."""
