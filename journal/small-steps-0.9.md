@@ -1,7 +1,7 @@
 # Small steps: two cores, and a shorter wait for the summaries
 
 It goes on from [where-a-workers-time-goes.md](where-a-workers-time-goes.md). On shape S the last result of 0.8.0 took 28 to 32 ms, and SST's 16 to 19. The goal was to be ahead of SST in every run, with no worse stall or alert.
-**The goal is missed.** The changes below take S from about 32 ms to 23, and its alert from 7.9 to 5.3. [The figures of 0.9.0](figures-of-0.9.md) have the closing runs.
+**The goal is missed.** The changes below take S from about 32 ms to 23, and its alert from 7.9 to 5.3. [The figures of 0.9.0](figures-of-0.9.md) have the closing runs, in which S took 21 to 24 ms against SST's 17 to 19. There [its stall and CPU times were worse](figures-of-0.9.md#what-is-worse-on-s) than 0.8.0's, for a cause that was not traced.
 
 ## How it was measured
 
@@ -54,6 +54,7 @@ The 3 ms dated from when Python sent the summaries. A resting rank's now wait fo
 
 **We had guessed that this is free for any size, and it is not.** With 256 small ranks in 16 processes, the worst stall rose from 0.7, 1.0 and 2.1 ms to 3.2, 4.3 and 3.6.
 On a busy Xeon, with the pauses taking turns, the stall's 90th percentile rose from 0.17 to 0.27 with 16 ranks in a process. With one rank in each it was 0.32 against 0.29, and on S 0.36 against 0.42. So a process with several ranks keeps the 3 ms.
+The Xeon's is the better evidence: in [the closing runs](figures-of-0.9.md), 0.8.0's own worst stall on that shape was 0.35, 3.2 and 3.1.
 
 **We had also guessed that an earlier word would gain its head start.** It gains nothing, and costs the alert 2 ms. The coordinator's own pieces then come ahead of its standby's answer, and the last result waits for that worker in any case.
 The word does now leave before the store builds its progress report, which gave 23.2 and 26.1 against 24.4 and 27.0 (`8494023a`).
