@@ -19,3 +19,6 @@ A closing rank sends its end marker only once no step that it has put is still o
 ## Test
 
 `test_a_lower_job_gets_the_last_step_that_was_waited_for_although_its_verdict_is_late` in `tests/simulated/jobs/test_borders.py`.
+
+Its first form hid the votes for a second, and then relied on some other report to have them counted. In 3 of 14 seeds none came, so it failed once [9961](9961-a-stale-vacancy-replaces-a-sound-scheduler.md)'s fix had moved the random delays.
+It now delivers the late report, and runs those three seeds and another. Three of the four fail without the fix.

@@ -23,9 +23,9 @@ from tests.simulated.redistribution import MovingRun
 from tests.simulated.world import both_ways
 
 
-def begun(slots=8):
+def begun(slots=8, seed=0):
     """An alert above a recipe that takes a second to compile, and two ranks that have put three steps."""
-    story = Borders(0)
+    story = Borders(seed)
     story.submit(alert, "alert", priority=1)
     story.submit(sums, compile_s=1)
     story.run = MovingRun(story.world, "run", 0, 0.1, edges=[0, 6, LENGTH], slots=slots)
@@ -456,14 +456,23 @@ def test_a_restart_keeps_its_lags_if_its_first_leg_ends_before_the_job_is_ready(
     )
 
 
-def test_a_lower_job_gets_the_last_step_that_was_waited_for_although_its_verdict_is_late(story):
-    open_next_leg(story)
+@pytest.mark.parametrize("seed", [0, 1, 7, 12])
+def test_a_lower_job_gets_the_last_step_that_was_waited_for_although_its_verdict_is_late(seed):
+    """The votes count only in a report that comes a second late. No other report need follow it."""
+    open_next_leg(story := begun(seed=seed))
     story.world.run(
         30, lambda: not story._run_state.schedule.preparing and story._run_state.schedule.admitted
     )
     heard_at, is_agreed = story.world.now + 1, StepTable._is_agreed
+
+    def deliver_late_report():
+        scheduler = story.cluster.scheduler
+        scheduler.machine.phase.progress_reports.append(scheduler.machine.registry.admission.progress)
+        story.world.flush_soon(scheduler)
+
+    story.world.after(1, deliver_late_report)
     with mock.patch.object(
-        StepTable, "_is_agreed", lambda *given: story.world.now > heard_at and is_agreed(*given)
+        StepTable, "_is_agreed", lambda *given: story.world.now >= heard_at and is_agreed(*given)
     ):
         put(story, 1)
         story.run.end(killed=False)
