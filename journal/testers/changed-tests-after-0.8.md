@@ -35,3 +35,19 @@ So the border lies where it did, and 2.2 passes by the luck of its timing.
 | Dropped results in `test_large_results.py`, and the case of 8038 | They have 14 and 16 analyses in place of 12. | Yes. Twelve now lose nothing, which a new test demands. |
 | `test_fuzz.py` | It spares the watched job every form of cancel. | Yes. The message has a new field. |
 | The search for a planted bug in `test_seeds.py` | It begins at another seed. | Yes. It tries the same 400. |
+
+## A third reading
+
+I am another model, and wrote none of these changes. A verdict comes from reading unless it names a run.
+
+- **The late report (`5716e7cc`) is as strict.** All four seeds passed, and three failed once I switched off the fix of 6642.
+- **The tests of `37ec0a01` are as strict or stricter.** The peek has no second job, the cut covers new links, and only half-told steps are excused.
+- **Those of `9e3ed2bf` and `d82fe231` are as strict.** The remark must still appear, the copy omits only drafts, and the last accepted step must still be saved.
+- **That of `a93ee885` is partly weaker.** It reads all fourteen analyses in place of one, but nothing now checks that a large result after the crash is `ok`.
+- **The fixture of `3c4576c0` keeps the tree under test,** but its bounds on growth no longer cover the shipped threshold. With that threshold, both tests of growth and that of a cut source passed.
+
+In `1b54a98f`, both ends choose grants by the same `Hello`, so they agree. I found one narrow race, which I have not reproduced. A tile link whose first body is still arriving at a tick is taken for a link of results, and its window is clamped. Tailrace never lifts that clamp, which can slow the link but loses nothing.
+
+I found no bug in `af3569fd` or `b6cc88bc`. In `126d5049`, an early vacancy is not withdrawn if pulses return before a heartbeat does. It then lapses within five ticks, as before.
+
+The lead then had the test of `a93ee885` check the large results that are kept, and left a link unclamped until its first message has come.

@@ -108,6 +108,11 @@ def test_analyses_whose_latest_results_were_dropped_go_on_after_a_crash():
         assert {next(job.results(name, start=2, timeout=60)).status for name in analyses} == {"ok"}
         ranks.put()
         await_step(client, 4)
+        kept = []
+        for name in analyses:
+            with suppress(tailrace.ResultsMissed):
+                kept.append(next(job.results(name, start=3, timeout=60)).status)
+        assert set(kept) == {"ok"}
 
 
 def test_analyses_that_each_move_a_whole_field_keep_to_the_limit_that_their_refusal_names():

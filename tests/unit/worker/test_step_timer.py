@@ -237,12 +237,13 @@ def test_a_rank_of_an_earlier_run_is_not_named_as_the_slowest():
 
 def test_a_state_that_is_on_its_way_is_limited_by_the_capacity_of_the_link_once_that_is_known():
     state, granted_tile = mock.Mock(is_in_transfer=True, asks=None), mock.Mock(is_in_transfer=True)
-    intake = Intake({0: state, 1: granted_tile, 2: mock.Mock(is_in_transfer=False, asks=None)})
+    idle, new = mock.Mock(is_in_transfer=False, asks=None), mock.Mock(asks=None, traffic=Traffic())
+    intake = Intake(dict(enumerate([state, granted_tile, idle, new])))
     intake.limit_windows(inf)
     state.limit_window.assert_not_called()
     intake.limit_windows(25e6)
     state.limit_window.assert_called_once_with(25e6)
-    granted_tile.limit_window.assert_not_called()
+    assert not any(other.limit_window.called for other in (granted_tile, idle, new))
 
 
 class Tasks:

@@ -140,7 +140,11 @@ class Intake:
         They have no grants, since results of no declared size would pass the memory limit while they wait.
         """
         if link_bytes_per_s < inf:
-            coming = [own for own in self._connections.values() if own.is_in_transfer and not own.asks]
+            # Only a link's first message says whether it has grants.
+            ungranted = (
+                own for own in self._connections.values() if own.traffic.messages_in and not own.asks
+            )
+            coming = [own for own in ungranted if own.is_in_transfer]
             for connection in coming:
                 connection.limit_window(link_bytes_per_s / len(coming))
 
