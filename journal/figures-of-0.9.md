@@ -50,7 +50,7 @@ L and the target are as they were, within the noise. The small ranks' CPU time i
 
 ### What is worse on S
 
-**In all three pairs, S's stall is 0.1 to 0.2 ms higher, a rank's background CPU time a fifth higher, and the workers' CPU time a sixth higher. The cause was not traced.**
+**In all three pairs, S's stall is 0.1 to 0.2 ms higher, a rank's background CPU time a fifth higher, and the workers' CPU time a sixth higher.** [Eight more rounds](#eight-more-rounds-of-s) found much smaller gaps. This is what we thought before them:
 
 - The bare copies of the same runs, which do not use Tailrace, were slower too. The stall was 76, 63 and 79% of them, against 0.8.0's 78, 84 and 75%. So the host's speed may explain the ranks' two figures. But that it did so in three pairs of three is suspect.
 - The summaries' shorter pause is the obvious candidate for the stall. With the pauses taking turns within a run, [it changed nothing](small-steps-0.9.md#the-pauses): 0.54 and 0.52, against 0.53 and 0.53. That test would miss an effect that lasts into the next step.
@@ -59,7 +59,64 @@ L and the target are as they were, within the noise. The small ranks' CPU time i
 On a busy Xeon, a quarter of S showed no rise. `af3569fd`, which is before the changes for small steps, `123b07a5` and `126d5049` had stalls of 0.24, 0.23 and 0.24, and their worker took 44, 39 and 39 ms a step.
 Those are single runs, since nine others, with all of 0.8.0's, gave no figures within their limit of 25 s.
 
-The next run to make is S with `c074f04e`, `af3569fd`, `8494023a` and `126d5049` in turn.
+### Eight more rounds of S
+
+**The rise of 0.1 to 0.2 ms did not come back: the stall was 0.44 ms, against 0.8.0's 0.43. The workers do take 7% more CPU time, and the wakings on other cores are the cause.**
+
+Four variants ran on another idle machine of the same kind. Each had every place in a round twice, and a round's runs had the same data. No answer was wrong, and no step was skipped.
+
+```sh
+python -m benchmarks.live --pin --shape S --steps 24 --warm 3 --period 0.25 --seed ROUND
+```
+
+- 0.9.0 is `10546c34` here.
+- "Late summaries" is that without `bfb788fd`: `pause_before_summaries` always returns 3 ms.
+- "Plain wakings" is that without `123b07a5`: `find_cores` always returns false, and a scan takes a thread for each 8 MB.
+
+| | Variant | Median | Rounds 1 to 8 |
+|---|---|---|---|
+| Stall | 0.8.0 | 0.43 | 0.40, 0.45, 0.41, 0.44, 0.42, 0.43, 0.49, 0.43 |
+| | 0.9.0 | 0.44 | 0.44, 0.49, 0.43, 0.42, 0.49, 0.44, 0.51, 0.43 |
+| | Late summaries | 0.40 | 0.35, 0.40, 0.51, 0.38, 0.39, 0.38, 0.41, 0.50 |
+| | Plain wakings | 0.45 | 0.50, 0.43, 0.43, 0.45, 0.47, 0.43, 0.45, 0.45 |
+| Worst stall | 0.8.0 | 1.19 | 0.85, 0.65, 1.74, 2.32, 0.73, 2.43, 1.34, 1.03 |
+| | 0.9.0 | 1.92 | 1.16, 2.44, 1.80, 0.95, 1.43, 2.04, 2.51, 2.03 |
+| | Late summaries | 1.57 | 1.05, 0.97, 2.52, 2.03, 2.31, 1.10, 0.81, 2.53 |
+| | Plain wakings | 2.25 | 2.21, 2.16, 2.29, 0.82, 2.91, 0.63, 2.49, 2.47 |
+| Bare copy | 0.8.0 | 0.52 | 0.51, 0.52, 0.52, 0.52, 0.56, 0.46, 0.57, 0.50 |
+| | 0.9.0 | 0.56 | 0.59, 0.44, 0.59, 0.57, 0.55, 0.46, 0.58, 0.44 |
+| | Late summaries | 0.54 | 0.43, 0.55, 0.56, 0.52, 0.46, 0.44, 0.58, 0.58 |
+| | Plain wakings | 0.58 | 0.56, 0.59, 0.55, 0.59, 0.53, 0.68, 0.50, 0.61 |
+| Background CPU | 0.8.0 | 0.43 | 0.44, 0.47, 0.45, 0.42, 0.41, 0.44, 0.41, 0.42 |
+| | 0.9.0 | 0.46 | 0.51, 0.46, 0.44, 0.48, 0.46, 0.45, 0.46, 0.46 |
+| | Late summaries | 0.45 | 0.45, 0.43, 0.43, 0.44, 0.48, 0.45, 0.45, 0.47 |
+| | Plain wakings | 0.45 | 0.45, 0.44, 0.45, 0.45, 0.47, 0.45, 0.44, 0.44 |
+| Alert | 0.8.0 | 7.5 | 7.6, 7.4, 7.2, 7.3, 7.2, 7.5, 7.8, 7.7 |
+| | 0.9.0 | 4.7 | 4.9, 4.5, 4.7, 4.6, 4.6, 4.7, 4.8, 5.2 |
+| | Late summaries | 7.2 | 7.1, 8.0, 7.1, 7.0, 7.5, 7.5, 7.0, 7.3 |
+| | Plain wakings | 5.0 | 4.7, 4.9, 5.0, 4.9, 5.2, 4.9, 5.1, 6.0 |
+| Last result | 0.8.0 | 30.1 | 31.9, 30.0, 29.6, 29.0, 29.2, 30.3, 31.4, 30.1 |
+| | 0.9.0 | 21.7 | 22.7, 21.4, 21.9, 21.4, 20.5, 21.6, 22.8, 22.9 |
+| | Late summaries | 24.2 | 22.4, 24.7, 24.0, 23.1, 24.8, 24.4, 23.3, 24.9 |
+| | Plain wakings | 27.2 | 26.8, 26.5, 27.8, 26.9, 29.2, 26.7, 27.6, 28.3 |
+| The workers' CPU, a step | 0.8.0 | 140 | 148, 133, 142, 139, 133, 136, 145, 143 |
+| | 0.9.0 | 149 | 151, 149, 148, 144, 147, 149, 159, 152 |
+| | Late summaries | 144 | 141, 152, 146, 142, 163, 142, 142, 160 |
+| | Plain wakings | 137 | 136, 130, 139, 133, 149, 142, 135, 147 |
+
+The cores waited 1.2 to 1.8 s for their host in a round, and 5.5 s in the last. Time ran out in a ninth round after 0.8.0's run, which had a stall of 0.44, a bare copy of 0.52, a last result of 31.6 and 149 of the workers' CPU.
+
+| The stall, round by round | Mean difference | Its 95% interval, by Student's t | Rounds in which it was higher |
+|---|---|---|---|
+| 0.9.0 less 0.8.0 | 0.02 | 0.00 to 0.05 | 6 |
+| 0.9.0 less late summaries | 0.04 | -0.02 to 0.10 | 6 |
+| 0.9.0 less plain wakings | 0.01 | -0.03 to 0.04 | 4 |
+| Both variants with early summaries, less both with late ones | 0.03 | -0.01 to 0.07 | 6 |
+
+- Neither change raises the stall beyond the noise, so both stay. The three pairs above had slower bare copies in 0.9.0's runs, which points to the host.
+- **The earlier summaries are not cleared.** The runs lean towards a cost of 0.03 or 0.04 ms, and cannot tell that from none. They gain the alert 2.5 ms, and the last result as much. About 30 rounds would settle it.
+- The workers' CPU time was above 0.8.0's in all eight rounds, and with plain wakings it is back at 0.8.0's. The wakings and the further threads were not timed apart. Together they gain the last result 5.5 ms.
+- A rank's background CPU time is about 0.03 ms higher, with ranges that overlap.
 
 ## Beside SST and the first version
 

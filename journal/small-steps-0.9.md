@@ -1,7 +1,7 @@
 # Small steps: two cores, and a shorter wait for the summaries
 
 It goes on from [where-a-workers-time-goes.md](where-a-workers-time-goes.md). On shape S the last result of 0.8.0 took 28 to 32 ms, and SST's 16 to 19. The goal was to be ahead of SST in every run, with no worse stall or alert.
-**The goal is missed.** The changes below take S from about 32 ms to 23, and its alert from 7.9 to 5.3. [The figures of 0.9.0](figures-of-0.9.md) have the closing runs, in which S took 21 to 24 ms against SST's 17 to 19. There [its stall and CPU times were worse](figures-of-0.9.md#what-is-worse-on-s) than 0.8.0's, for a cause that was not traced.
+**The goal is missed.** The changes below take S from about 32 ms to 23, and its alert from 7.9 to 5.3. [The figures of 0.9.0](figures-of-0.9.md) have the closing runs, in which S took 21 to 24 ms against SST's 17 to 19. There [its stall and CPU times were worse](figures-of-0.9.md#what-is-worse-on-s) than 0.8.0's. In [eight more rounds](figures-of-0.9.md#eight-more-rounds-of-s) the stall was within the noise of 0.8.0's, and the wakings cost the workers 7% more CPU time.
 
 ## How it was measured
 
