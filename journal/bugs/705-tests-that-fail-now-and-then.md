@@ -95,3 +95,11 @@ Repeating the tests that came with the speed work found three more.
 - A worker passed its memory limit: [9940](9940-granted-copies-pass-the-memory-limit.md).
 
 `test_the_scheduler_is_paused_then_restarted` failed once with four clusters on four cores. A put took 0.316 s, of which 0.112 s were without a core. That was not chased.
+
+## The long checks at `5716e7cc`
+
+Sixteen of the 31 ran side by side with fresh seeds, at a load of up to 123 on 32 cores, and fifteen kept every promise. The others were not run.
+`campaign --seed 720760 --seconds 400` ended on a refused peek, a few seconds into a restart: no running job carried the state of its time average. Nothing was lost or wrong until then.
+The check peeks once a step is accepted, and a higher job alone can bring that about. So the lower job that lends the state was probably still starting, which a peek waits out only after a redistribution. That is from reading, and is not proved.
+
+The search for a planted bug in `test_the_seeds_catch_a_scheduler_that_does_not_wait_for_silent_workers` reached pytest's 300 s once, because its first seed no longer showed the bug. It now begins at one that does, and has time for all 400.
