@@ -55,7 +55,7 @@ This page is generated. [The README](README.md) explains it.
 | [9602](9602-state-may-not-share-a-factory.md) | A state is refused for the factory of its `defaultdict` | stops |
 | [9900](9900-higher-sum-lacks-room-beside-slow-lower-sums.md) | A higher job that sums skips steps beside a lower job's slow sums | promise |
 
-## Partly fixed: 55
+## Partly fixed: 54
 
 | Number | Bug | Harm |
 |---|---|---|
@@ -113,9 +113,8 @@ This page is generated. [The README](README.md) explains it.
 | [8954](8954-give-up-discards-steps-that-the-ranks-held.md) | `give-up` discards steps that only the ranks held | lost |
 | [9105](9105-rooms-for-particles-exceed-the-worker.md) | The third priority that reads particles is refused on any worker | stops |
 | [9401](9401-old-state-goes-on-on-a-single-block.md) | An earlier release's state behind values for each block goes on on a single block | wrong |
-| [9940](9940-granted-copies-pass-the-memory-limit.md) | Large results take a worker past its limit on starved cores | promise |
 
-## Fixed: 1358
+## Fixed: 1359
 
 | Number | Bug | Harm |
 |---|---|---|
@@ -1474,6 +1473,7 @@ This page is generated. [The README](README.md) explains it.
 | [9701](9701-solver-that-holds-the-gil-skips-steps-with-sums.md) | A solver that holds the GIL skips steps that have sums | promise |
 | [9702](9702-narrowed-sums-exceed-buffer-bytes.md) | Sums of narrowed elements exceed `buffer_bytes` | promise |
 | [9800](9800-a-link-test-runs-on-through-an-epoch.md) | A test of a link runs on through an epoch, and floods it | stops |
+| [9940](9940-granted-copies-pass-the-memory-limit.md) | Large results take a worker past its limit on starved cores | promise |
 | [9960](9960-no-stand-in-before-the-first-heartbeat.md) | A scheduler that is lost before its first heartbeat is never replaced | stops |
 | [9961](9961-a-stale-vacancy-replaces-a-sound-scheduler.md) | A stand-in replaces a sound scheduler as its worker returns from a cut | promise |
 | [9965](9965-a-sound-state-starts-afresh-for-an-undivided-axis.md) | A sound state starts afresh for an axis that no run divides | lost |

@@ -23,6 +23,10 @@ class Peaks:
         """That of the recent steps, or None before the first has ended."""
         return max(self._recent, default=None)
 
+    def held_bytes(self) -> int:
+        """What the present step has taken and still holds."""
+        return self._resident_and_own_bytes()[1] - self._own_bytes
+
     def note_step(self) -> None:
         """The store's shared memory is left out, since it is resident after the step as at its peak."""
         before_bytes = self._own_bytes

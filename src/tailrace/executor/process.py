@@ -226,7 +226,7 @@ class _TaskLoop:
                 self._outbox.send([(tasks.Borrow(turns[0][1], peaks.highest_bytes, turns[0][0].seat), b"")])
                 # The loan may have to wait for a commit, and that for a blob.
                 self._inbox.await_answer(tasks.Lent, self._rebuild)
-            if self._work_on(turns):
+            if self._work_on(turns, has_loan=borrows):
                 self._end_step()
             if borrows:
                 peak_bytes = peaks.highest_bytes
@@ -314,13 +314,16 @@ class _TaskLoop:
                 if pipeline.id == number:
                     self._clocks.charge(pipeline.sheet, cpu_ns)
 
-    def _work_on(self, turns: list[_Turn]) -> bool:
+    def _work_on(self, turns: list[_Turn], *, has_loan: bool) -> bool:
         """Runs rounds for about `BATCH_S` at most, or until a step has ended. Returns whether one has.
 
-        One loan covers them all, since each loan means a wait for the store.
+        One loan covers them all, since each loan means a wait for the store. It goes on for longer while it
+        holds what it has borrowed, or the store would lend that memory a second time.
         """
         is_out_of_time = _timer(BATCH_S, may_fork=not self._is_engine)
         while not self._run_round(turns, is_out_of_time):
+            if has_loan and is_out_of_time() and self._activity.must_borrow(self._limit.peaks.held_bytes()):
+                is_out_of_time = _timer(BATCH_S, may_fork=not self._is_engine)
             if is_out_of_time() or self._activity.is_promoted() or not self._turns():
                 return False
             self._take_inputs(wait=False)

@@ -1,7 +1,9 @@
 """A worker's memory beside large results, and large values that travel between workers."""
 
 import re
+import time
 from contextlib import suppress
+from itertools import accumulate
 
 import dask
 import numpy as np
@@ -9,6 +11,7 @@ import psutil
 import pytest
 
 import tailrace
+from tailrace.executor.process import BATCH_S
 from tests.cluster.commands import without_scheduler
 from tests.cluster.memory_sampler import sampling
 from tests.cluster.playing import run
@@ -74,6 +77,46 @@ def test_a_worker_stays_within_its_limit_beside_many_results_of_no_declared_size
             await_step(client, 6)
     print("PEAK", sampled.peak_bytes)
     assert sampled.peak_bytes <= LIMIT_BYTES
+
+
+def test_a_first_step_keeps_its_loan_while_a_large_value_waits_for_its_next_task(tmp_path):
+    """The worker has room for two such values at once. Each is held for several batches of tasks."""
+    log = tmp_path / "log"
+
+    def note(change):
+        with log.open("a") as file:
+            print(change, file=file)
+
+    def make(x):
+        note(1)
+        return np.full(8_000_000, x.sum())
+
+    def hold(value):
+        until = time.monotonic() + BATCH_S
+        while time.monotonic() <= until:  # A sleep could count as a long task, whose loan shrinks.
+            pass
+        return value
+
+    def use(value):
+        note(-1)
+        return value[0]
+
+    def in_tasks(value):
+        for task in make, hold, hold, hold, use:
+            value = dask.delayed(task)(value)
+        return value
+
+    with (
+        tailrace.LocalCluster(1, memory_limit=400_000_000) as cluster,
+        tailrace.Client(cluster.address) as client,
+        run(cluster, {"x": np.ones((1, 8))}, {"x": (1,)}) as ranks,
+    ):
+        x = client.array("x")
+        names = [f"a{n}" for n in range(6)]
+        job = client.submit({name: x.map(in_tasks) for name in names})
+        ranks.put()
+        assert [next(job.results(name, start=0, timeout=PATIENCE_S)).value for name in names] == [8] * 6
+    assert max(accumulate(map(int, log.read_text().split()))) <= 2
 
 
 def test_second_copies_make_way_before_any_latest_result_is_dropped():
