@@ -1,7 +1,8 @@
-"""Runs all the long checks side by side, with fresh seeds: python -m tests.promises DIRECTORY.
+"""Runs the long checks, with fresh seeds: python -m tests.promises DIRECTORY. It needs root.
 
-It takes about ten minutes on 32 idle cores, and needs root. A check that fails, or that does not end, exits
-with 1. Each has a log in the directory, and a failure is printed with the command that repeats it.
+One check runs for every four cores, since on an overloaded machine they cannot tell a stall from a bug.
+A check that fails, or that does not end, exits with 1. Each has a log in the directory, and a failure is
+printed with the command that repeats it.
 """
 
 import argparse
@@ -19,6 +20,7 @@ from tests.promises import neighbours
 from tests.system import ROOT
 
 LIMIT_S = 900
+CORES_EACH = 4
 SOAK = "soak {out} --seed {seed} --allow-queueing"
 LIGHT = f"{SOAK} --ranks 6 --chunk-bytes 50000 --period 0.5"
 TIGHT = f"{SOAK} --seconds 240 --only total rate alert"
@@ -58,6 +60,8 @@ CHECKS = {
     "mixed": "mixed {out} --seed {seed}",
     "mixed-priorities": "mixed {out} --seed {seed} --priorities 1 -1",
     "waking": "waking {out} --seed {seed}",
+    "combined": "mixed.combined {out} --seed {seed}",
+    "scan": "mixed.scan {out} --seed {seed}",
 }
 
 
@@ -90,7 +94,7 @@ def main() -> None:
     options = parser.parse_args()
     options.directory.mkdir(parents=True)
     seeds = {name: options.seed + number for number, name in enumerate(CHECKS)}
-    with ThreadPoolExecutor(len(options.only)) as pool:
+    with ThreadPoolExecutor(max(1, len(os.sched_getaffinity(0)) // CORES_EACH)) as pool:
         checks = [pool.submit(has_passed, name, options.directory, seeds[name]) for name in options.only]
         failures = sum(not check.result() for check in as_completed(checks))
     print(f"{failures} of {len(checks)} checks failed")
