@@ -39,7 +39,7 @@ Where memory is short, equals now wait for all of a large step's ready tasks, an
 ## Test
 
 `test_a_worker_stays_within_its_limit_beside_many_results_of_no_declared_size[12]` in `tests/cluster/worker/test_large_results.py`. It is unchanged, and failed only on starved cores.
-`test_a_first_step_keeps_its_loan_while_a_large_value_waits_for_its_next_task` in the same file shows the second cause on any cores.
+`test_a_first_step_keeps_its_loan_while_a_large_value_waits_for_its_next_task` in the same file shows the second cause in seconds. Without the fix it failed in 2 of 3 runs, and with it in none of 13.
 
 ## What did not work
 

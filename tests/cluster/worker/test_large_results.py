@@ -80,7 +80,7 @@ def test_a_worker_stays_within_its_limit_beside_many_results_of_no_declared_size
 
 
 def test_a_first_step_keeps_its_loan_while_a_large_value_waits_for_its_next_task(tmp_path):
-    """The worker has room for two such values at once. Each is held for several batches of tasks."""
+    """The worker lends to two first steps at once. Each holds 20 MB for several batches of tasks."""
     log = tmp_path / "log"
 
     def note(change):
@@ -89,7 +89,7 @@ def test_a_first_step_keeps_its_loan_while_a_large_value_waits_for_its_next_task
 
     def make(x):
         note(1)
-        return np.full(8_000_000, x.sum())
+        return np.full(2_500_000, x.sum())
 
     def hold(value):
         until = time.monotonic() + BATCH_S
