@@ -1,6 +1,6 @@
 # 8031: The balance moves ranks off workers that are as good as the others
 
-State: open. Harm: promise. Found by the reader of the journal, a model.
+State: fixed. Harm: promise. Found by the reader of the journal, a model.
 
 ## How it showed
 
@@ -12,8 +12,13 @@ A worker that is slow for two steps and 8 s loses work, and one that lost its co
 
 ## Fix
 
-Two other causes were mended before 0.8.0. None was tried for this one.
+Ranks now move only off a worker whose own time leaves a stage no headroom, so that it causes skips. [The move that only brought results forward](../slow-machines.md) is gone.
+A single slow step has moved nothing since [6980](6980-one-slow-step-moves-work-for-ever.md). A worker that cannot keep up for two steps and 8 s, at half its peers' speed, still loses work, as the manual promises. The floods were not repeated.
 
 ## Test
 
-None. The simulator's model of the gauges can only report a worker as slow for 8 s, and a move is then what the manual promises. So that test was dropped.
+`test_a_slow_worker_is_relieved_only_once_it_causes_skips` in `tests/simulated/placement/test_capacity.py`.
+
+## Cost
+
+A slow worker that keeps up delays results by up to 80% of the time between steps.

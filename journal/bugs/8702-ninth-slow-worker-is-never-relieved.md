@@ -1,6 +1,6 @@
 # 8702: Of ten slow workers, two are never relieved
 
-State: open. Harm: stops. Found by the tester of the limits, a model.
+State: fixed. Harm: stops. Found by the tester of the limits, a model.
 
 ## How it showed
 
@@ -12,8 +12,13 @@ There are two, which the tester confirmed in a copy. A summary names eight worke
 
 ## Fix
 
-None was landed. The tester took the second cause out, and that alone did not cure it. A summary should name only workers that have work to lose. A stage should be excused only if a worker that was measured as sound before the move is slow after it.
+A summary names every link that lacks headroom, and for a pipeline first those workers that cause skips. A relieved link no longer counts as full, or as a yardstick.
+A stage is excused only on a worker whose own pace was sound in the epoch before. [The options](../slow-machines.md) are in the journal.
 
 ## Test
 
-`tests/known/cases/slow_machines.py many` is an expected failure.
+`test_more_slow_workers_than_a_summary_names_are_all_relieved` and the three tests after it in `tests/simulated/placement/test_capacity.py`. `tests/known/cases/slow_machines.py many` shows it on real processes.
+
+## Cost
+
+In a flood, a progress report with new timings has about 60 bytes more for each worker.

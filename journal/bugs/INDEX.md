@@ -2,7 +2,7 @@
 
 This page is generated. [The README](README.md) explains it.
 
-## Open: 48
+## Open: 46
 
 | Number | Bug | Harm |
 |---|---|---|
@@ -32,7 +32,6 @@ This page is generated. [The README](README.md) explains it.
 | [8026](8026-job-found-during-a-takeover-is-called-gone.md) | A job that is found by its name as the scheduler changes is called gone | stops |
 | [8028](8028-walled-scheduler-ends-a-stream.md) | A scheduler behind a wall with some workers may end a healthy stream | stops |
 | [8030](8030-calm-workers-wait-for-a-starved-majority.md) | If most workers are starved, the calm ones wait for them | stops |
-| [8031](8031-balance-moves-ranks-off-equal-workers.md) | The balance moves ranks off workers that are as good as the others | promise |
 | [8032](8032-lately-busy-worker-loses-its-work-in-a-pause.md) | A worker that was busy and then pauses for 3 s loses its work | promise |
 | [8034](8034-slow-summaries-delay-elements.md) | A slow reader of summaries delays other jobs' elements | promise |
 | [8035](8035-damaged-links-are-called-an-overload.md) | Damage on all the ranks' links gives no result, and the status blames an overload | promise |
@@ -45,7 +44,6 @@ This page is generated. [The README](README.md) explains it.
 | [8504](8504-member-never-returns-to-a-restarted-pool.md) | A running member never returns to a pool that is started again | stops |
 | [8505](8505-cut-off-machine-is-given-members.md) | A pool's machine that is cut off, but reaches the folder, is given new members | stops |
 | [8519](8519-dead-member-holds-the-next-pools-place.md) | Members of a lost allocation hold the next pool's places for ever | stops |
-| [8702](8702-ninth-slow-worker-is-never-relieved.md) | Of ten slow workers, two are never relieved | stops |
 | [8704](8704-new-rack-sets-off-false-evictions.md) | Adding a rack of workers sets off false detours and evictions | stops |
 | [8856](8856-killed-member-looks-finished.md) | In a recorded scan, a killed member looks like one that finished | promise |
 | [8953](8953-sharded-jax-array-is-gathered.md) | A JAX array on several devices is gathered whole in every `put` | promise |
@@ -114,7 +112,7 @@ This page is generated. [The README](README.md) explains it.
 | [9105](9105-rooms-for-particles-exceed-the-worker.md) | The third priority that reads particles is refused on any worker | stops |
 | [9401](9401-old-state-goes-on-on-a-single-block.md) | An earlier release's state behind values for each block goes on on a single block | wrong |
 
-## Fixed: 1359
+## Fixed: 1361
 
 | Number | Bug | Harm |
 |---|---|---|
@@ -1346,6 +1344,7 @@ This page is generated. [The README](README.md) explains it.
 | [8020](8020-errors-cover-too-seldom-at-a-stop.md) | Errors cover the truth too seldom at a stop | wrong |
 | [8021](8021-powers-in-sums.md) | `np.power` in a sum differs from NumPy at the ends of the range | wrong |
 | [8027](8027-killed-schedulers-cancel-an-innocent-job.md) | Four killed schedulers get an innocent job cancelled | lost |
+| [8031](8031-balance-moves-ranks-off-equal-workers.md) | The balance moves ranks off workers that are as good as the others | promise |
 | [8036](8036-many-blocks-overrun-put.md) | Many blocks overrun the bound on `put` | promise |
 | [8037](8037-a-used-process-fails-steps-for-memory.md) | A used process fails accepted steps that a new one would finish | lost |
 | [8040](8040-a-worker-passes-its-planned-limit.md) | A worker passes its planned limit while the translator runs | promise |
@@ -1410,6 +1409,7 @@ This page is generated. [The README](README.md) explains it.
 | [8617](8617-replay-skips-steps-of-a-long-analysis.md) | `replay` lets an analysis of the highest priority skip steps | lost |
 | [8618](8618-a-redistribution-reorders-a-slow-alert-and-hides-a.md) | A redistribution reorders a slow alert, and hides a firing | wrong |
 | [8620](8620-a-late-watch-takes-an-earlier-legs-new-firing.md) | A late watch takes an earlier leg's new firing for history | untold |
+| [8702](8702-ninth-slow-worker-is-never-relieved.md) | Of ten slow workers, two are never relieved | stops |
 | [8703](8703-each-retired-worker-ends-an-epoch.md) | Each retired worker ends another epoch | stops |
 | [8801](8801-spectrum-doubles-its-last-frequency.md) | `spectrum` doubles its last frequency for some lengths | wrong |
 | [8802](8802-under-condas-python-notify-sends-nothing.md) | Under conda's Python, `--notify` sends nothing | untold |

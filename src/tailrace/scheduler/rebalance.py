@@ -1,8 +1,9 @@
 """Moving work off a worker that is slow or hangs, and giving it back later.
 
 A worker's *speed* is the time that its peers would take for its bytes, over the time that it takes. One that
-hangs has none. It is a *straggler* if a share of the ranks to match that speed would clearly help, at any
-stage of a step. It then gets that share for a *probation*, which is longer after each relapse.
+hangs has none. It is a *straggler* if some stage of a step causes skips there, and a share of the ranks to
+match that speed would clearly help. It then gets that share for a *probation*, which is longer after each
+relapse. A machine's workers share a link, so for that they are relieved together, and return together.
 
 The work itself may be what is slow. `trials.py` finds that out.
 """
@@ -15,14 +16,7 @@ from typing import NamedTuple
 from msgspec.structs import replace
 
 from tailrace.protocol.control.placement import NO_SPEED, Member, Placement
-from tailrace.protocol.control.step_timings import (
-    FULL_SHARE,
-    LINK,
-    NOTICEABLE_S,
-    StageSummary,
-    Timing,
-    TimingSummary,
-)
+from tailrace.protocol.control.step_timings import FULL_SHARE, LINK, StageSummary, Timing, TimingSummary
 from tailrace.protocol.wire.messages import Report
 from tailrace.scheduler import unfit_workers
 from tailrace.scheduler.flow import bottlenecks
@@ -76,13 +70,32 @@ def speed_of(timing: Timing, stage: StageSummary, members: Sequence[Member]) -> 
 
 
 def is_worth_a_move(timing: Timing, share: float) -> bool:
-    """Whether it would clearly help to leave the worker only this share of its present load."""
-    after_s = share * timing.own_s
-    if after_s < FULL_SHARE * timing.period_s and timing.own_s > timing.period_s:
-        return True
-    if timing.own_s >= FULL_SHARE * timing.period_s:
-        return CLEARLY * share <= 1
-    return share < LEAST_SPEED and timing.own_s >= NOTICEABLE_S  # The move only brings the results forward.
+    """Whether the worker causes skips, and it would clearly help to leave it only this share of its load."""
+    would_catch_up = timing.own_s > timing.period_s and share * timing.own_s < FULL_SHARE * timing.period_s
+    return would_catch_up or (timing.causes_skips and CLEARLY * share <= 1)
+
+
+def _sharing_links(placement: Placement) -> list[list[int]]:
+    """The workers of each machine. On a lone machine they share no link, so each stands by itself."""
+    machines: dict[str, list[int]] = {}
+    for worker, member in enumerate(placement.members):
+        machines.setdefault(member.machine, []).append(worker)
+    return [*machines.values()] if len(machines) > 1 else [[own] for own in range(len(placement.members))]
+
+
+def _by_machine(slow: list[tuple[Timing, float]], placement: Placement) -> Iterator[tuple[Timing, float]]:
+    """Where half of a machine's workers find the link slow, that holds for all, whatever their tests found.
+
+    Fewer are rather slow themselves, as when one lacks a core.
+    """
+    found = {timing.worker: (timing, speed) for timing, speed in slow}
+    for workers in _sharing_links(placement):
+        own = [found[worker] for worker in workers if worker in found]
+        working = [worker for worker in workers if placement.speeds[worker] > NO_SPEED]
+        if own and 2 * len(own) >= len(working):
+            timing, speed = sorted(own, key=lambda pair: pair[1])[(len(own) - 1) // 2]
+            own = [(replace(timing, worker=w), speed) for w in working if speed < placement.speeds[w]]
+        yield from own
 
 
 class Balance:
@@ -208,14 +221,15 @@ class Balance:
 
     def _stragglers(self, placement: Placement) -> Iterator[tuple[int, Timing, float]]:
         """Yields each stage with the timing and the speed of each worker that holds it up."""
-        are_links_full = self._timings.stages.get(LINK, StageSummary()).full
         for number, stage in self._timings.stages.items():
-            # Over full links a move costs steps, which merely earlier results are not worth.
-            for timing in (timing for timing in stage.slowest if timing.is_full or not are_links_full):
+            found = []
+            for timing in stage.slowest:
                 speed = speed_of(timing, stage, placement.members)
                 share = speed / placement.speeds[timing.worker]
                 if is_worth_a_move(timing, share) and not self._trials.excuses(number, timing, placement):
-                    yield number, timing, speed
+                    found.append((timing, speed))
+            for timing, speed in _by_machine(found, placement) if found and number == LINK else found:
+                yield number, timing, speed
 
     def _recovered(self, placement: Placement, ticks: int) -> dict[int, float]:
         """The higher speeds of workers whose probation is over. One that no timing speaks against has 1."""
@@ -227,8 +241,13 @@ class Balance:
         for stage in self._timings.stages.values():
             for timing in (timing for timing in stage.slowest if timing.worker in speeds):
                 speeds[timing.worker] = min(speeds[timing.worker], speed_of(timing, stage, placement.members))
-        if not self._is_measured and (self._registry.open_run or self._is_draining):
+        if not speeds or (not self._is_measured and (self._registry.open_run or self._is_draining)):
             return {}
+        links = self._timings.stages.get(LINK, StageSummary())
+        slow = {timing.worker: speed_of(timing, links, placement.members) for timing in links.slowest}
+        for workers in _sharing_links(placement):
+            link_speed = min((slow.get(w, 1.0) for w in workers if placement.speeds[w] < 1), default=1.0)
+            speeds |= {worker: min(speeds[worker], link_speed) for worker in workers if worker in speeds}
         return {w: speed for w, speed in speeds.items() if speed >= min(1.0, FASTER * placement.speeds[w])}
 
     @property

@@ -1,7 +1,8 @@
 """Telling a sick machine from work that is slow, or hangs, wherever it runs.
 
 Each move of work off a worker is a *trial* of the stage that was slow there. If the stage is then slow on
-another machine, it is excused for taking that long, and moves nothing more.
+another machine, and on a worker that was measured as sound before, it is excused for taking that long, and
+moves nothing more.
 
 A task that does not end proves nothing: it may be long, or endless, or on a second sick machine. So a step
 that has been restarted on a machine with a clean record is left alone for `PATIENCE` times as long as it
@@ -158,7 +159,7 @@ class Trials:
         for number, timing, _ in list(stragglers):
             troubled.add(number)
             trial = self._trials.get(number, _Trial())
-            if not timing.is_hung and trial.has_moved_to(_place_of(timing.worker, placement)):
+            if _was_sound(timing, stages[number]) and trial.has_moved_to(_place_of(timing.worker, placement)):
                 trial.excused_s, trial.noted_at = max(trial.excused_s, timing.own_s), ticks
         for number, trial in list(self._trials.items()):
             stage = stages.get(number)
@@ -174,6 +175,12 @@ class Trials:
             return None
         has_record = _place_of(timing.worker, placement) in self._trials[stage].record
         return None if has_record and placement.members[timing.worker].id not in restart.tried else restart
+
+
+def _was_sound(timing: Timing, stage: StageSummary) -> bool:
+    """Whether the worker's pace before the move was nearer to its peers' than to its own now."""
+    usual_s = stage.usual_s(timing) or 0.0
+    return not timing.is_hung and 0 < timing.earlier_s**2 < usual_s * timing.own_s
 
 
 def _place_of(worker: int, placement: Placement) -> str:

@@ -13,7 +13,8 @@ from collections.abc import Iterator, Mapping
 from msgspec.structs import replace
 
 from tailrace.protocol.control.placement import PEEK_PRIORITY
-from tailrace.protocol.control.step_timings import LINK, StageSummary, Timing, TimingSummary, WorkerLoad
+from tailrace.protocol.control.step_timings import LINK, Paces, Timing, TimingSummary, WorkerLoad
+from tailrace.protocol.state.legs import NO_LEG
 from tailrace.protocol.state_machine import Link
 from tailrace.worker.execution.executors import Executor
 from tailrace.worker.execution.task_driver import TaskDriver
@@ -34,12 +35,13 @@ class StepTimer:
         self._link, self._pipelines, self._executors = link, pipelines, executors
         self._timers: dict[tuple[Link, int], tuple[TaskDriver, TaskTimer]] = {}
         self._link_timing: Timing | None = None
-        self._load = WorkerLoad()
+        self._load, self._paces = WorkerLoad(), Paces()
         self._periods_s: deque[float] = deque([0.0], maxlen=2)
         """The time between steps in each of the last windows."""
-        self._epoch = self._reached = 0
+        self._epoch = self._reached = self._opened_in = 0
+        self._leg = NO_LEG
         self._opened: tuple[float, int] | None = None
-        """When the present window opened, and at which step."""
+        """When the present window opened, and at which step. `_opened_in` is its epoch then."""
 
     def tick(self, now: float, view: View) -> None:
         reached = view.run_state.schedule.reached
@@ -52,24 +54,28 @@ class StepTimer:
         if has_stepped and (self._opened is None or now - self._opened[0] >= WINDOW_S):
             if self._opened:
                 self._close_window(view, (now - self._opened[0]) / (reached - self._opened[1]))
-            self._opened = now, reached
+            self._opened, self._opened_in = (now, reached), view.epoch
             self._link.open_window()
         elif self._opened:
             self._link.tick(reached - self._opened[1], WINDOW_S)
 
     def summary(self, view: View) -> TimingSummary:
         """What this worker has to report, as of the latest tick."""
-        if view.is_sealed or not view.serving:
+        if view.is_sealed:
             return TimingSummary()
-        timings = {LINK: self._link_timing, **self._task_timings(view)}
-        stages = {stage: StageSummary.of(timing) for stage, timing in timings.items()}
-        return TimingSummary(stages, self._load.size_bytes, self._load)
+        timings = {LINK: self._link_timing, **self._task_timings(view)} if view.serving else {}
+        return TimingSummary(self._paces.summarise(view.epoch, timings), self._load.size_bytes, self._load)
 
     def _begin_epoch(self, view: View) -> None:
-        """Discards the earlier windows, which were measured with other ranks."""
-        self._epoch, self._reached = view.epoch, view.run_state.schedule.reached
-        self._opened = self._link_timing = None
-        self._load = WorkerLoad()
+        """Discards the executors' windows, which were measured with other ranks.
+
+        The link's are rates, and go on. Otherwise a slow link that ends epochs would never be found slow.
+        """
+        reached = view.run_state.schedule.reached
+        if not view.serving or view.placement.run != self._leg or reached < self._reached:
+            self._opened = None
+        self._epoch, self._leg, self._reached = view.epoch, view.placement.run, reached
+        self._load, self._link_timing = WorkerLoad(), None
         self._link.begin_epoch(view)
         for _, timer in self._timers.values():
             timer.begin_epoch()
@@ -91,7 +97,8 @@ class StepTimer:
         tasks_s = max((timing.own_s for timing in self._task_timings(view).values() if timing), default=0.0)
         sizes = self._pipelines.bytes_by_rank().values()
         self._load = WorkerLoad(sum(sizes), max(sizes, default=0), view.me)
-        self._link_timing = self._link.close_window(sum(sizes), max(self._periods_s), tasks_s)
+        timing = self._link.close_window(sum(sizes), max(self._periods_s), tasks_s)
+        self._link_timing = timing and replace(timing, is_unfinished=self._opened_in != view.epoch)
 
     def _task_timings(self, view: View) -> dict[int, Timing | None]:
         """Where a pipeline has a caller too, the timing with the least headroom stands for both."""

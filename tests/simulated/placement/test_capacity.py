@@ -349,13 +349,73 @@ def test_the_steps_of_a_late_analysis_are_not_copied_over_full_links(slow_run, r
     assert slow_run.world.run(16, lambda: slow_run.cursors[100].lingers) == lingers
 
 
-def test_a_slow_worker_that_keeps_up_is_not_relieved_over_full_links(slow_run):
+@pytest.mark.parametrize("links", [ORDINARY, ORDINARY / 4], ids=["ample links", "full links"])
+def test_a_slow_worker_is_relieved_only_once_it_causes_skips(slow_run, links):
     names = [node.name for node in slow_run.cluster.workers]
-    slow_run.links = dict.fromkeys(names, ORDINARY / 4)
+    slow_run.links = dict.fromkeys(names, links)
     slow_run.cores = dict.fromkeys(names, 10 * ORDINARY) | {"worker1": ORDINARY}
     assert not slow_run.world.run(15, lambda: slow_run.moves)
-    slow_run.links.clear()
+    slow_run.cores["worker1"] = ORDINARY / 4
     assert slow_run.world.run(15, lambda: slow_run.moves)
+
+
+def wide(workers, machines):
+    run = Measured(workers, machines)
+    run.simulation.period_s = PERIOD_S
+    run.world.run(5)
+    return run
+
+
+@pytest.fixture
+def many_ranks():
+    with mock.patch.object(story, "SIZE", 96), users.rows_by_rank(1):
+        yield
+
+
+def relieved(run):
+    placement = run.scheduler.placement
+    return {member.id for member, speed in zip(placement.members, placement.speeds, strict=True) if speed < 1}
+
+
+@pytest.mark.parametrize(("part", "rate", "moves"), [("links", 10, 1), ("cores", 10, 2), ("cores", 25, 2)])
+def test_more_slow_workers_than_a_summary_names_are_all_relieved(many_ranks, part, rate, moves):
+    run, slow = wide(24, 24), {f"worker{number}" for number in range(NAMED_WORKERS + 2)}
+    run.links |= dict.fromkeys((node.name for node in run.cluster.workers), 4 * ORDINARY)
+    getattr(run, part).update(dict.fromkeys(slow, rate))
+    run.world.run(20)
+    assert (relieved(run), run.moves) == (slow, moves)
+
+
+def test_more_relieved_links_than_that_stay_relieved_while_they_are_slow(many_ranks, monkeypatch):
+    monkeypatch.setattr(rebalance, "FIRST_PROBATION_TICKS", 50)
+    run, slow = wide(24, 24), {f"worker{number}" for number in range(NAMED_WORKERS + 2)}
+    run.links = dict.fromkeys((node.name for node in run.cluster.workers), 4 * ORDINARY)
+    run.links |= dict.fromkeys(slow, 10)
+    run.world.run(25)
+    assert (relieved(run), run.moves) == (slow, 1)
+
+
+def test_a_machine_is_relieved_of_its_links_load_as_a_whole_and_returns_as_a_whole(many_ranks, monkeypatch):
+    """A worker that tests the link while its neighbours do not finds all of it."""
+    monkeypatch.setattr(rebalance, "FIRST_PROBATION_TICKS", 50)
+    run, machine = wide(12, 3), {"worker1", "worker4", "worker7", "worker10"}
+    run.links = dict.fromkeys((node.name for node in run.cluster.workers), 4 * ORDINARY)
+    run.links |= {"worker1": 10, "worker4": 10}
+    run.world.run(10)
+    assert (relieved(run), run.moves) == (machine, 1)
+    run.links["worker4"] = 4 * ORDINARY
+    run.world.run(10)
+    assert (relieved(run), run.moves) == (machine, 1)
+    run.links["worker1"] = 4 * ORDINARY
+    run.world.run(10)
+    assert (relieved(run), run.moves) == (set(), 2)
+
+
+def test_one_worker_that_takes_its_pieces_in_slowly_does_not_idle_its_machine(many_ranks):
+    run = wide(12, 3)
+    run.links = dict.fromkeys((node.name for node in run.cluster.workers), 4 * ORDINARY) | {"worker1": 10}
+    run.world.run(10)
+    assert relieved(run) == {"worker1"}
 
 
 def test_overloaded_workers_that_differ_a_little_keep_their_ranks(run):

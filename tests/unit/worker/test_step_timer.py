@@ -7,6 +7,7 @@ from types import SimpleNamespace
 from unittest import mock
 
 import pytest
+from msgspec.structs import replace
 
 from tailrace.net.activity import Work
 from tailrace.net.connection import Traffic
@@ -62,8 +63,11 @@ class Worker:
         bytes_per_s = self.readings.pop(0) if self.readings else self.link
         return SimpleNamespace(bytes_per_s=bytes_per_s, end=lambda: None)
 
-    def step(self):
+    def step(self, in_epoch=None):
         """Returns how long after the put each piece was complete."""
+        if in_epoch:
+            self.view = View(replace(self.view.placement, epoch=in_epoch), self.view.run_state, "a", {}, {})
+            self.step_timer.tick(self.now, self.view)
         began_at, left, took_s = self.now, dict.fromkeys(self.sockets, PIECE_BYTES), []
         self.view.run_state = RunState(Schedule(reached=self.steps + 1))
         for rank in left:
@@ -179,6 +183,39 @@ def test_a_relieved_worker_that_gets_no_more_pieces_is_judged_by_the_tests_of_it
     worker.link = 200e6
     worker.settle()
     assert worker.timing.own_s == pytest.approx(0.5, rel=0.05)
+
+
+def test_a_relieved_link_neither_lacks_headroom_nor_is_a_yardstick():
+    worker = Worker(link=22e6)
+    worker.settle()
+    assert (worker.summary.full, worker.summary.yardsticks) == (1, 1)
+    placement = Placement(2, members=worker.view.placement.members, speeds=[NO_SPEED, 1.0])
+    worker.view = View(placement, worker.view.run_state, "a", {}, {})
+    worker.sockets.clear()
+    worker.settle()
+    assert (worker.summary.full, worker.summary.yardsticks, len(worker.summary.slowest)) == (0, 0, 1)
+
+
+def test_a_slow_link_is_found_although_every_step_has_an_epoch_of_its_own():
+    worker = Worker(link=22e6)
+    for epoch in range(2, 6):
+        worker.step(in_epoch=epoch)
+    assert worker.timing.own_s == pytest.approx(4.5, rel=0.03)
+    assert worker.summary.unmeasured, "the bytes of its new ranks may not be known yet"
+
+
+@pytest.mark.parametrize(("was_benched", "earlier_s"), [(False, 0.5), (True, 0)])
+def test_a_timing_has_the_pace_of_the_epoch_before_and_no_older_one(was_benched, earlier_s):
+    worker = Worker(link=200e6)
+    worker.settle()
+    if was_benched:
+        serving = worker.view.placement
+        benched = Placement(2, members=serving.members[1:], benched=serving.members[:1], speeds=[1.0])
+        worker.step_timer.summary(View(benched, worker.view.run_state, "a", {}, {}))
+    worker.link = 22e6
+    worker.step(in_epoch=3)
+    worker.settle()
+    assert worker.summary.slowest[0].earlier_s == pytest.approx(earlier_s, rel=0.03)
 
 
 def test_a_fast_link_is_never_tested():

@@ -38,13 +38,13 @@ class LinkTimer:
         """How many windows have passed since the last test."""
         self._load = 0, 1.0
         """The bytes of a step and the worker's speed. One that has lost all ranks is judged by its last."""
-        self.begin_epoch(view)
+        self._windows: deque[tuple[float, float]] = deque(maxlen=2)
+        """For each: the rate at which pieces came, and that which the link could carry."""
+        self._view = view
         self.open_window()
 
     def begin_epoch(self, view: View) -> None:
         self._view = view
-        self._windows: deque[tuple[float, float]] = deque(maxlen=2)
-        """For each: the rate at which pieces came, and that which the link could carry."""
 
     def open_window(self) -> None:
         self._totals_before = self._intake.totals()
@@ -63,7 +63,7 @@ class LinkTimer:
         if not carried_bytes_per_s or (2 * size_bytes < step_bytes and busy_s < TESTED_FROM_S):
             carried_bytes_per_s = self._windows[-1][0] if self._windows else self.bytes_per_s
         self._windows.append((carried_bytes_per_s, max(self.bytes_per_s, carried_bytes_per_s)))
-        if self._view.speed > NO_SPEED:
+        if has_work := self._view.speed > NO_SPEED:
             self._load = step_bytes, self._view.speed
         if len(self._windows) < 2:
             return None
@@ -73,10 +73,10 @@ class LinkTimer:
             self._view.me,
             step_bytes,
             period_s,
-            took_s=step_bytes / max(carried),
+            took_s=step_bytes / max(carried) if has_work else 0.0,
             own_s=step_bytes / max(capacities),
             # A fast link is no reason to take over more ranks than the executors have the time for.
-            latest_s=max(step_bytes / carried[-1], min(tasks_s, period_s / 2)),
+            latest_s=max(step_bytes / carried[-1], min(tasks_s, period_s / 2)) if has_work else 0.0,
             speed=speed,
             slowest_rank=slowest_rank if slowest_rank in self._view.ranks else None,
         )
