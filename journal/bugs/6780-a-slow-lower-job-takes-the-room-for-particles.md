@@ -1,6 +1,6 @@
 # 6780: A slow lower job takes a higher one's room for particles
 
-State: open. Harm: promise. Found by the reviewer of changed tests, a model.
+State: fixed. Harm: promise. Found by the reviewer of changed tests, a model.
 
 ## How it showed
 
@@ -11,9 +11,24 @@ It is older than the single engine: at `1336f1c7`, 1 of 42 network seeds showed 
 
 ## Cause
 
-Not found. The reason shows that the worker held more than the top job's room, so the lower jobs' tiles probably counted against it.
-A later search found it in none of over 50 network seeds, and a reading of `worker/ingest/excess.py` found no way for that.
+The message misled two searches, which looked for lower tiles in the top job's room. Its figure is 2 x 1,088 + 3 x 368, so the worker had *three* ranks. A run at `db6bd85f` with a trace of the seals showed how.
+
+The lowest job lacked room, so the ranks were placed again, twice in a row. In the short second epoch, three ranks had sent the top job nothing yet, while the slow job still held their older tiles.
+The scheduler took each rank that had sent something, and that was not listed for the top priority, as having no particles for it. So it saw no harm in putting three on one worker.
+
+## Fix
+
+A worker lists a rank with zero if it has seen a step of few particles, and leaves it out if it has seen none. The scheduler keeps what it knew of a rank that is left out (`scheduler/hot_ranks.py`).
 
 ## Test
 
-`test_nor_does_it_lose_one_if_the_slow_job_below_it_has_another_pace` in `tests/simulated/jobs/test_excess.py` is an expected failure. It depends on its draws, so it is not strict.
+`test_nor_do_they_after_an_epoch_in_which_only_the_lower_job_has_held_particles` in `tests/simulated/jobs/test_excess.py` fails without the fix, and needs no luck.
+The test that first showed it is no longer marked. It had not failed in over 100 seeds of today's code before the fix, so it proves little.
+
+## Cost
+
+A report on a seal lists the ranks with few particles too.
+
+## What did not work
+
+The first guess was that a small rank's later step takes the room that a large rank's late step needs. 24 stories with uneven ranks did not show that.

@@ -2,7 +2,7 @@
 
 This page is generated. [The README](README.md) explains it.
 
-## Open: 46
+## Open: 45
 
 | Number | Bug | Harm |
 |---|---|---|
@@ -17,7 +17,6 @@ This page is generated. [The README](README.md) explains it.
 | [4528](4528-open.md) | With no scheduler, close leaves steps undelivered | stops |
 | [4531](4531-alert-waits-for-its-old-results.md) | Alert waits for its old results | promise |
 | [4613](4613-workers-use-other-settings.md) | Workers use other settings | wrong |
-| [6780](6780-a-slow-lower-job-takes-the-room-for-particles.md) | A slow lower job takes a higher one's room for particles | promise |
 | [7320](7320-a-waiting-put-needs-the-gil-back.md) | A put that waits needs the GIL back from a thread without a core | promise |
 | [7460](7460-a-deep-foreign-queue-crowds-a-worker-out.md) | Another program's deep queue crowds a worker out | promise |
 | [7461](7461-a-starved-machine-is-excused-as-it-returns.md) | A starved machine is excused during the repair that its own return begins | stops |
@@ -112,7 +111,7 @@ This page is generated. [The README](README.md) explains it.
 | [9105](9105-rooms-for-particles-exceed-the-worker.md) | The third priority that reads particles is refused on any worker | stops |
 | [9401](9401-old-state-goes-on-on-a-single-block.md) | An earlier release's state behind values for each block goes on on a single block | wrong |
 
-## Fixed: 1361
+## Fixed: 1362
 
 | Number | Bug | Harm |
 |---|---|---|
@@ -1295,6 +1294,7 @@ This page is generated. [The README](README.md) explains it.
 | [6740](6740-dropped-legs-make-a-second-candidate.md) | A restart starts afresh, since a crashed run's old legs were dropped | promise |
 | [6760](6760-a-single-element-is-read-before-it-lands.md) | A single element is read before it has landed | wrong |
 | [6761](6761-compiling-executors-pass-the-planned-limit.md) | Executors that compile pass the planned limit | promise |
+| [6780](6780-a-slow-lower-job-takes-the-room-for-particles.md) | A slow lower job takes a higher one's room for particles | promise |
 | [6820](6820-waiting-analysis-blamed-for-a-hang.md) | An analysis that waited for workers is blamed for a hang | promise |
 | [6825](6825-retiring-without-a-stand-in-drops-results.md) | Simulated workers without a stand-in retire with a finished job's results | lost |
 | [6830](6830-waking-worker-is-evicted-by-an-old-count.md) | A worker that wakes is evicted for the pulses that it missed before | promise |

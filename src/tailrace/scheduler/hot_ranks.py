@@ -77,8 +77,7 @@ class HotRanks:
             if report.placement.epoch == before.epoch:
                 self._sent_bytes |= report.sent_bytes
                 for priority, sizes in report.particle_bytes.items():
-                    known = self._particle_bytes.setdefault(priority, {})
-                    known |= dict.fromkeys(report.sent_bytes, 0) | sizes
+                    self._particle_bytes.setdefault(priority, {}).update(sizes)
         demand = registry.demand()
         if (demand.with_sent(self._sent_bytes).loads() > demand.piece).any():
             registry.sent_bytes = self._best_sizes(before, placed_by)

@@ -249,16 +249,17 @@ class Pipelines:
         return sent | self._services.ranks.particle_bytes(self._view.analyses.keys())
 
     def particle_bytes(self) -> dict[int, dict[int, int]]:
-        """By priority and rank: what a step has lately needed of the room for particles."""
+        """As in `Report`."""
         readers: dict[int, set[int]] = {}
         for analysis in self._view.fed:
             if analysis.spec.reads_particles:
                 readers.setdefault(analysis.priority, set()).add(analysis.pipeline.id)
-        return {
-            priority: _by_rank(self.drivers[n].excess_bytes for n in pipelines & self.drivers.keys())
-            | self._services.ranks.particle_bytes(pipelines)
-            for priority, pipelines in readers.items()
-        }
+        sizes = {}
+        for priority, pipelines in readers.items():
+            given = _by_rank(self.drivers[n].excess_bytes for n in pipelines & self.drivers.keys())
+            # The union of two counters leaves out their zeros.
+            sizes[priority] = {**given, **(given | self._services.ranks.particle_bytes(pipelines))}
+        return sizes
 
     def replicate_programs(self) -> set[int]:
         """Copies the programs of the pipelines that have yet to start. Returns those still on one worker."""

@@ -214,9 +214,7 @@ def test_a_job_that_needs_most_of_its_room_loses_none_to_lower_priorities(lower,
     assert statuses(middle) - {"skipped"} == {"ok"}
 
 
-@pytest.mark.xfail(strict=False, raises=AssertionError, reason="bug 6780")
 def test_nor_does_it_lose_one_if_the_slow_job_below_it_has_another_pace():
-    """Few seeds show it, so any change of the draws may make this pass."""
     test_a_job_that_needs_most_of_its_room_loses_none_to_lower_priorities("fast", charged_once={200})
 
 
@@ -236,6 +234,35 @@ def test_ranks_do_not_move_for_a_lower_job_to_where_a_higher_one_has_no_room():
             story.scheduler.seal()
     assert statuses(lower) == {"skipped"}
     assert statuses(story.reader) == {"ok"}
+
+
+def test_nor_do_they_after_an_epoch_in_which_only_the_lower_job_has_held_particles():
+    """The epochs lie between two steps, while the lower job still needs the rows of ranks 0 and 1."""
+
+    def columns(share, passing):
+        rows = int(share * ROOM_STEPS * particles.MOST_ROWS)
+        u = np.where(np.arange(rows) < passing * rows, 1, -1).astype("f4")
+        return {"w": np.ones(rows, "i8"), "v": np.ones(rows, "i8"), "u": u}
+
+    tables = [columns(0.45, 0.5), columns(0.45, 0.5), columns(0.05, 0), columns(0.6, 0)]
+    with mock.patch.object(particles, "by_rank", lambda *_: tables):
+        story = Story(period_s=2.0)
+        story.world.hung.add(200)
+        story.submit(200, "fast", priority=-1)
+        count = len(story.results)
+        assert story.world.run(10, lambda: len(story.results) > count + 1)
+        for _ in range(3):
+            story.world.run(0.5)
+            story.scheduler.seal()
+        assert not story.world.run(4, lambda: story.primary(0) is not story.primary(1))
+    assert statuses(story.reader) == {"ok"}
+
+
+def test_a_worker_reports_a_rank_whose_particles_have_shrunk_as_needing_no_room():
+    with with_shares_of_a_room(lambda step: [0.4 * (step < 5)] * 4):
+        story = Story(period_s=1.0)
+        story.world.run(5)
+    assert story.primary(0).machine.pipelines.particle_bytes() == {0: {0: 0, 1: 0}}
 
 
 def test_a_pipeline_that_its_reader_holds_up_keeps_its_accepted_steps_and_no_buffer_of_a_rank(no_floods):

@@ -97,7 +97,7 @@ class Report(Message):
     closed: frozenset[int] = frozenset()
     """The ranks whose machines have closed their control links to it."""
     particle_bytes: dict[int, dict[int, int]] = {}
-    """By priority and rank: what a step has lately needed of the room for particles."""
+    """By priority and rank: what a step has needed of the room for particles, if one came in this epoch."""
     sent_bytes: dict[int, int] = {}
     """By rank of its own: what that has lately sent for a step."""
     voted_before: int = FOREVER
