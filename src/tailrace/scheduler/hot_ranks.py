@@ -38,6 +38,10 @@ class HotRanks:
         """The run and the latest step for which they have."""
         self._untried_steps = 1
 
+    @property
+    def knows_particles(self) -> bool:
+        return bool(self._particle_bytes)
+
     def watch(self, placement: Placement) -> None:
         """Decides on a step whose particles lack room, once every rank has said how many it has."""
         admission, self.is_step_waiting = self._registry.admission, False
@@ -82,6 +86,11 @@ class HotRanks:
         if (demand.with_sent(self._sent_bytes).loads() > demand.piece).any():
             registry.sent_bytes = self._best_sizes(before, placed_by)
 
+    def keeps_rooms(self, before: Placement, after: Placement, *, above: float) -> bool:
+        """Whether the priorities above this one still have room for their particles after a move."""
+        had, have = self._have_room(before), self._have_room(after)
+        return all(have[priority] >= had[priority] for priority in had if priority > above)
+
     def _best_sizes(self, before: Placement, placed_by: Mapping[int, int]) -> Mapping[int, int]:
         """The sizes to place the ranks by. The reservations come first, and then each priority's room."""
         registry = self._registry
@@ -89,7 +98,7 @@ class HotRanks:
         def merits(sizes: Mapping[int, int]) -> list[bool]:
             registry.sent_bytes = sizes
             placement, budget = registry.preview(before)
-            return [budget.fits, budget.is_covered, *self._have_room(placement)]
+            return [budget.fits, budget.is_covered, *self._have_room(placement).values()]
 
         if all(merits(self._sent_bytes)):
             return self._sent_bytes
@@ -100,16 +109,16 @@ class HotRanks:
         choices: list[Mapping[int, int]] = [self._sent_bytes, placed_by, *by_one_priority, {}]
         return max(choices, key=merits)
 
-    def _have_room(self, placement: Placement) -> list[bool]:
+    def _have_room(self, placement: Placement) -> dict[int, bool]:
         """For each priority that reads particles, from the highest down: whether they fit on every worker."""
         claims = self._registry.demand().claims
         readers = particle_rooms.readers_among([(claim.priority, claim.spec) for claim in claims])
-        workers = range(len(placement.members))
+        workers = range(len(placement.members) if readers else 0)
         rooms = [particle_rooms.of_worker(placement, worker, readers).sizes for worker in workers]
-        verdicts = []
-        for priority in sorted(rooms[0], reverse=True):
+        verdicts = {}
+        for priority in (own.priority for own in readers):
             needed = Counter[int]()
             for rank, size_bytes in self._particle_bytes.get(priority, {}).items():
                 needed[placement.primaries[rank]] += size_bytes
-            verdicts.append(all(needed[worker] <= rooms[worker][priority] for worker in workers))
+            verdicts[priority] = all(needed[worker] <= rooms[worker][priority] for worker in workers)
         return verdicts

@@ -11,6 +11,7 @@ The work itself may be what is slow. `trials.py` finds that out.
 from collections import Counter
 from collections.abc import Iterable, Iterator, Sequence
 from functools import partial
+from math import inf
 from typing import NamedTuple
 
 from msgspec.structs import replace
@@ -171,6 +172,8 @@ class Balance:
     def apply(self, before: Placement, reports: Iterable[Report], ticks: int) -> Placement:
         """Ends an epoch. Returns its placement with the speeds that the next one is to follow."""
         self._hot_ranks.take_reports(reports, before)
+        if self._hot_ranks.knows_particles and not (self._unfit or self._overruns.relieved):
+            self._change = self._plan(before, self._planned_for[0])  # The plan went by older sizes, or none.
         probations, speeds = self._probations.items(), self._change.speeds
         self._probations = {
             name: probation
@@ -275,18 +278,23 @@ class Balance:
         """Returns as much of the changes as the other workers have memory for.
 
         A worker that hangs is the fault that memory is reserved for. Any other move must leave that reserve
-        alone, since a slow worker costs only skips.
+        alone, since a slow worker costs only skips. No move for an analysis' sake takes the room of a higher
+        priority's particles.
         """
         if not (speeds and self._registry.run) or max(_with_speeds(placement, speeds).speeds) == NO_SPEED:
             return _Change({})
-        before = self._registry.preview(placement)[1]
+        unmoved, before = self._registry.preview(placement)
+        priorities = {pipeline.id: job.priority for job in placement.jobs for pipeline in job.pipelines}
+        stages = (stage for stage, timing, _ in self._stragglers(placement) if timing.worker in speeds)
+        priority = max((priorities.get(stage, inf) for stage in stages), default=inf)
         timings = (timing for stage in self._timings.stages.values() for timing in stage.slowest)
         is_any_hung = any(timing.is_hung and speeds.get(timing.worker) == NO_SPEED for timing in timings)
         for share in (1, 0.5, 0.25):
             milder = {w: max(to, share * to + (1 - share) * placement.speeds[w]) for w, to in speeds.items()}
             moved, budget = self._registry.preview(_with_speeds(placement, milder))
             keeps_reserve = is_any_hung or budget.is_covered >= before.is_covered
-            if budget.runs and budget.fits >= before.fits and keeps_reserve:
+            keeps_rooms = self._hot_ranks.keeps_rooms(unmoved, moved, above=priority)
+            if budget.runs and budget.fits >= before.fits and keeps_reserve and keeps_rooms:
                 # A worker with no speed also gives up the pipelines that it coordinates.
                 return _Change(milder, moved.primaries != placement.primaries or NO_SPEED in milder.values())
         return _Change({})

@@ -8,9 +8,11 @@ import pytest
 
 from tailrace.protocol.control import memory
 from tailrace.protocol.control.run_state import RunState
+from tailrace.protocol.control.step_timings import LINK, Timing
 from tailrace.worker.cluster.relay import Relay
 from tailrace.worker.results.store import ResultStore
 from tests.simulated import particles, users
+from tests.simulated.gauges import keep_measuring
 from tests.simulated.jobs.test_jobs import STUCK_S
 from tests.simulated.jobs.test_neighbours import data_room
 from tests.simulated.scenario import MACHINE_BYTES
@@ -256,6 +258,22 @@ def test_nor_do_they_after_an_epoch_in_which_only_the_lower_job_has_held_particl
             story.scheduler.seal()
         assert not story.world.run(4, lambda: story.primary(0) is not story.primary(1))
     assert statuses(story.reader) == {"ok"}
+
+
+@pytest.mark.parametrize(("priority", "share", "moves"), [(-1, 0.4, False), (-1, 0.2, True), (0, 0.4, True)])
+def test_a_hung_job_is_not_tried_elsewhere_if_a_higher_one_would_lack_room_there(priority, share, moves):
+    def measure(node, view):
+        hang = Timing(view.me, 1, 1, 10, 10, is_hung=True) if node is first and view.ranks else None
+        return {LINK: Timing(view.me, 1, 1, 0, 0), 200: hang}
+
+    with with_shares_of_a_room(lambda step: [share] * 4):
+        story = Story(period_s=1.0)
+        story.submit(200, "chunked", priority=priority)
+        first, epochs = story.primary(0), story.scheduler.epochs
+        story.world.hung.add(200)
+        keep_measuring(story.world, story.cluster.live_workers, measure)
+        assert story.world.run(20, lambda: story.primary(0) is not first) == moves
+    assert statuses(story.reader) == {"ok"} and story.scheduler.epochs <= epochs + 1
 
 
 def test_a_worker_reports_a_rank_whose_particles_have_shrunk_as_needing_no_room():
