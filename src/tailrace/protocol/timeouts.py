@@ -28,7 +28,7 @@ class Timeouts:
     retry: int = 2
     """Between two dials of a peer that did not answer."""
     regroup: int = 2
-    """A new worker waits this long for others that join with it, so that one epoch serves them all."""
+    """While no job gets steps, a new worker waits this long for others that join with it."""
     suspect_report: int = 3
     """A seal waits this long for a worker that another has found silent."""
     beat: int = 4

@@ -8,6 +8,7 @@ from tailrace.protocol.state_machine import Link
 from tailrace.protocol.timeouts import TIMEOUTS, less_excused
 from tailrace.protocol.wire.messages import Install, Report
 from tailrace.scheduler.flow.admission import Admission
+from tailrace.scheduler.membership.batches import Batch
 
 
 @dataclass
@@ -20,8 +21,7 @@ class Running:
     lagging_ticks: int = 0
     """The ticks for which some worker has lacked a change of the jobs, and the workers have taken up none."""
     progress_reports: list[ProgressReport] = field(default_factory=list)
-    regroup_at: int | None = None
-    """The tick at which newcomers get work. Workers come in groups, and one epoch serves them all."""
+    batch: Batch = field(default_factory=Batch)
     stalled: set[Link] = field(default_factory=set)
     """The leaving workers whose handover has stalled. They may go once all copies are in their places."""
     complaints: dict[int, set[str]] = field(default_factory=dict)

@@ -39,6 +39,7 @@ from tailrace.scheduler.leadership.sides import may_be_cut_off
 from tailrace.scheduler.membership.absent_workers import AbsentWorkers
 from tailrace.scheduler.membership.applicants import Applicants, refusal_of
 from tailrace.scheduler.membership.rendezvous import MOST_LOBBIES, RUN_BEFORE, Rendezvous, is_rank_of
+from tailrace.scheduler.membership.serving import needed_for_copies
 from tailrace.scheduler.membership.silent_ranks import SilentRanks
 from tailrace.scheduler.membership.workers import Membership, Worker, name_workers
 from tailrace.scheduler.phases import Appending, Running
@@ -156,11 +157,7 @@ class Scheduler(Machine):
         elif self.absences.owns(link):
             self.absences.closed(link, ending)
         elif link in self.membership.workers:
-            self.membership.departed.add((worker := self.membership.remove(link)).member.id)
-            # A seal would begin the other handovers again, so one epoch ends after the last of them.
-            is_drained = isinstance(self.phase, Running) and worker.drained_in == self._epoch
-            if not (is_drained and self.membership.is_any_retiring(self.placement)):
-                self.seal()
+            self._lose(self.membership.remove(link))
 
     def watch(self, heard: Set[Link]) -> None:
         self.absences.watch()
@@ -183,7 +180,7 @@ class Scheduler(Machine):
                 phase.watch(heard, registry.admission, is_lagging=is_lagging)
                 if phase.complaints and self.ticks % TIMEOUTS.beat == 0:
                     self._pass_on_complaints(phase)
-                if phase.awaits_log and self.ticks % TIMEOUTS.beat == 0:
+                if (phase.awaits_log or phase.batch.has_leavers) and self.ticks % TIMEOUTS.beat == 0:
                     self._reassure_leaving_workers()
                 if failure := self._failure(phase):
                     self.membership.news.append(f"the epoch ends, because {failure}")
@@ -235,6 +232,30 @@ class Scheduler(Machine):
             self.phase = Sealing(self, self.membership, self.absences, self.log)
             self._ask_all(self.phase)
             self.log.read_soon()  # The workers may have left for a successor.
+
+    def _lose(self, worker: Worker) -> None:
+        """A worker's link has closed. That ends the epoch at once only if the epoch counts on it."""
+        name, placement = worker.member.id, self.placement
+        self.membership.departed.add(name)
+        if not isinstance(self.phase, Running):
+            self.seal()
+        elif all(member.id != name for member in placement.members + placement.benched + placement.absent):
+            self.phase.batch.discard(name)
+        elif worker.drained_in != self._epoch:
+            self.seal()
+        elif not self.membership.is_any_retiring(placement):  # A seal would begin their handovers again.
+            self.phase.batch.add(name, self.ticks)
+
+    @property
+    def _has_steps(self) -> bool:
+        """Whether the end of this epoch would hold some job's steps up."""
+        return bool(self.registry.open_run and self.placement.fed() and not self._awaited())
+
+    def _add_to_batch(self, worker: Worker) -> None:
+        """Leaves a newcomer or a leaver to the next epoch. During a seal that is the one in the making."""
+        running = self.phase.running if isinstance(self.phase, Appending) else self.phase
+        if isinstance(running, Running):
+            running.batch.add(worker.member.id, self.ticks, is_leaver=worker.leaving)
 
     def _plan_seal(self, phase: Running) -> None:
         """Ends a working epoch, but only once a trial write has shown that the log has room for the next."""
@@ -294,6 +315,9 @@ class Scheduler(Machine):
                 self.registry.documents[document] = payload
             case m.Echo(), _:
                 worker.answered_at = self.ticks
+            case m.Register(leaving=leaving), _ if self._has_steps:
+                worker.leaving = leaving
+                self._add_to_batch(worker)
             case m.Register(leaving=leaving), Running() as running:
                 worker.leaving = leaving
                 self._plan_seal(running)
@@ -414,10 +438,10 @@ class Scheduler(Machine):
         self._workers_epoch = max(self._workers_epoch, register.epoch)
         if isinstance(self.phase, Sealing):
             self.phase.ask(self.membership.workers[link], self._seal_message())
-        elif stale or isinstance(self.phase, Appending):
+        elif stale:
             self.seal()
-        elif self.phase.regroup_at is None:
-            self.phase.regroup_at = self.ticks + TIMEOUTS.regroup
+        else:
+            self._add_to_batch(self.membership.workers[link])
 
     def _hear_lobby(self, worker: Worker, report: m.LobbyReport) -> None:
         run, joins = self.registry.run, self._rendezvous.hear(worker.link, report)
@@ -466,16 +490,31 @@ class Scheduler(Machine):
         """Whether to make a planned change now. It normally waits for a boundary between steps."""
         if self.log.is_stalled:  # A seal would stop all work until the file system answers.
             return False
-        moving = self.balance.wants_move
-        planned = (
-            moving
-            or self.registry.may_improve_placement()
-            or (phase.regroup_at is not None and self.ticks >= phase.regroup_at)
+        is_good_time = self._boundaries.is_good_time(self.ticks) or bool(self._awaited())
+        if self.balance.wants_move and (is_good_time or self.balance.is_behind):
+            return True
+        if (has_steps := self._has_steps) and not (self._has_settled or self._lacks_second_copies):
+            return False
+        if phase.batch.is_complete(self.ticks, has_steps=has_steps):
+            return is_good_time or phase.batch.has_leavers
+        return is_good_time and (
+            self.registry.may_improve_placement()
             or self._may_recall_a_worker()
             or self.membership.detours.has_ended(self.placement, self.ticks)
         )
-        at_boundary = self._boundaries.is_good_time(self.ticks)
-        return planned and (at_boundary or bool(self._awaited()) or (moving and self.balance.is_behind))
+
+    @property
+    def _has_settled(self) -> bool:
+        """Whether every copy is in its place, and the epoch has lasted long enough to show any fault."""
+        epoch_ticks = self.ticks - self.membership.installed_at
+        return self.registry.admission.run_state.complete and epoch_ticks >= TIMEOUTS.failover
+
+    @property
+    def _lacks_second_copies(self) -> bool:
+        """Whether a worker that does not serve would keep one fault from taking both copies."""
+        serving = {member.id for member in self.placement.members}
+        idle = [own.member for own in self.membership.workers.values() if own.member.id not in serving]
+        return bool(idle and needed_for_copies(idle, [], self.placement))
 
     def _reassure_leaving_workers(self) -> None:
         """A worker whose request to leave brings no seal would otherwise take the scheduler for dead."""

@@ -270,11 +270,13 @@ def test_its_silent_standby_is_not_waited_for_though_its_handover_ends_during_a_
 def test_it_leaves_two_copies_though_the_second_holder_was_lost_a_moment_ago(machines):
     story = Story(workers=3, machines=machines)
     world, (sleeper, leaving, doomed) = story.world, story.cluster.workers
-    sleeper.paused = True
-    assert world.run(10, lambda: len(story.scheduler.placement.members) == 2)
-    world.resume(sleeper)
-    assert world.run(10, lambda: story.scheduler.placement.benched)
-    assert world.run(10, retire(story, [leaving]))
+    for _ in range(3):  # It is then held down for longer than the retirement waits.
+        assert world.run(15, story.cluster.is_repaired)
+        sleeper.paused = True
+        assert world.run(10, lambda: len(story.scheduler.placement.members) == 2)
+        world.resume(sleeper)
+    assert world.run(5, lambda: story.scheduler.membership.find(sleeper.name))
+    assert world.run(7, retire(story, [leaving]))
     world.kill(doomed)
     assert story.finish() == []
     assert_results_kept(story)

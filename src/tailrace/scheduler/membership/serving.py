@@ -78,7 +78,7 @@ def who_is_benched(
         bench(_cut_off(left, cuts, last_copies, serving))
     if held := [left[name] for name in left.keys() - serving if left[name].outage.holds(ticks)]:
         promising = [worker.member for worker in held if worker.outage.false_starts < 2]
-        needed = _needed(promising, last_copies, placement)
+        needed = needed_for_copies(promising, last_copies, placement)
         needed |= {member.id for member in promising if is_memory_short}
         rested = {name for name in needed if ticks >= left[name].outage.began_at + TIMEOUTS.hold_down}
         if "retiring" in benched.values() and (spare := _for_second_copies(left, held)):
@@ -149,7 +149,7 @@ def _for_second_copies(workers: Mapping[str, Candidate], held: list[Candidate]) 
     return {name for name in names if len(others) < 2 or groups[name] != others[0]}
 
 
-def _needed(others: list[Member], last_copies: list[set[str]], placement: Placement) -> set[str]:
+def needed_for_copies(others: list[Member], last_copies: list[set[str]], placement: Placement) -> set[str]:
     """Those of the others that hold last copies, or would keep one fault from taking both copies."""
     groups, serving = groups_by_id(placement.members + others), [member.id for member in placement.members]
     exposed = with_both_copies([groups[name] for name in serving], placement.standbys)

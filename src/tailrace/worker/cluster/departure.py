@@ -60,7 +60,7 @@ class Departure:
         self._has_staying_peer = None
 
     def postpone(self) -> None:
-        """The log cannot take an epoch without this worker, so leaving would stop the peers that stay."""
+        """The epoch without this worker has to wait, so leaving now would stop the peers that stay."""
         self._is_postponed = True
 
     def watch(self, view: View, *, is_sending: bool, has_results: bool, has_scheduler: bool) -> None:
@@ -97,7 +97,7 @@ class Departure:
 
         It ends with the scheduler's release, or that would go on waiting for this worker's silent standby.
         """
-        has_no_taker = self._is_placed and view.serving
+        has_no_taker = self._is_placed and view.serving and not self._is_postponed
         are_all_leaving = self._has_staying_peer is False and not self.probes
         is_answered = (has_scheduler or not are_all_leaving) and self._waited_ticks <= TIMEOUTS.rejoin
         return bool(view.epoch) and is_answered and not (self.is_released or has_no_taker)

@@ -43,7 +43,7 @@ class SchedulerLink:
             self.tell(Downloading())
 
     def note_postponed_seal(self) -> None:
-        """The scheduler has heard that the worker wants to leave, and will seal once its log allows."""
+        """The scheduler has heard that the worker wants to leave, and will seal later."""
         self._ignored_ticks = 0
 
     def closed(self) -> None:

@@ -76,7 +76,7 @@ class Ranks:
         self._counted: ProgressReport | None = None
         """The last count, or None after a change that it lacks and that `has_changed` does not show."""
         self._late_until = 0
-        """Until this tick, ranks may complain only because this worker has left out heartbeats."""
+        """Until this tick, ranks may complain only because a heartbeat or an install was late here."""
         self._delivered = frozenset[int]()
         """The `delivered_steps` when the epoch began."""
 
@@ -88,6 +88,7 @@ class Ranks:
         is_same = view.comes_right_after(self._view) and view.terms == self._view.terms
         adoptions, revision = {own.adoption for own in before.values()}, self._view.placement.revision
         self._view, self._link_reports = view, {}
+        self._late_until = self._machine.ticks + TIMEOUTS.failover
         self._control_links.install(view)
         self.pauses = Pauses(self._machine)
         self._excess = Excess(self._machine, self._replicas, view, self._have_all_offered)
@@ -364,7 +365,7 @@ class Ranks:
         """Returns the complaint for the machines that a move could help.
 
         If some rank of a machine delivers, the others are queued on a full link, which a move would only fill
-        further. And if this worker's own heartbeats have been late, the ranks' silence must show here too.
+        further. And if this worker has been late, or its epoch is new, the ranks' silence must show here too.
         """
         machines, ticks = self._view.run.machines if self._view.run else [], self._machine.ticks
         sessions = self._sessions.items()

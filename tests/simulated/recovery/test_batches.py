@@ -1,0 +1,95 @@
+"""Workers that come or go together share an epoch, also on a cluster as wide as the target's."""
+
+import pytest
+
+from tailrace.protocol.state_machine import TICK_S
+from tailrace.protocol.timeouts import TIMEOUTS
+from tests.simulated import wide
+from tests.simulated.story import Story
+
+DETECTION_S = 0.7
+"""The time until a lost machine's pulses are missed."""
+
+
+@pytest.mark.slow
+@pytest.mark.parametrize(
+    ("name", "epochs", "install_s"),
+    [
+        ("rack-loses-power", 1, wide.INSTALL_S),
+        ("rack-retires", 2, wide.INSTALL_S),
+        ("rack-joins", 1, wide.FIRST_INSTALL_S),
+    ],
+)
+def test_a_rack_of_256_workers_costs_no_more_than_its_loss_would(name, epochs, install_s):
+    cost = wide.cost_of(name, machines=32)
+    assert (cost.epochs, cost.evicted, cost.skips) == (epochs, set(), 0)
+    assert cost.delay_s <= DETECTION_S + max(install_s)
+
+
+@pytest.mark.parametrize(("gap_s", "most_epochs"), [(0.3, 1), (1, 1), (2, 2), (4, 2)])
+def test_workers_that_come_over_four_seconds_cost_two_epochs_at_most(gap_s, most_epochs):
+    story = Story()
+    epochs = story.scheduler.epochs
+    story.world.run(3)
+    for _ in range(1 + int(4 / gap_s)):
+        story.cluster.add_worker()
+        story.world.run(gap_s)
+    assert story.world.run(5, story.cluster.is_repaired)
+    assert story.scheduler.epochs - epochs <= most_epochs
+    assert story.finish() == []
+
+
+def test_workers_that_are_told_to_leave_over_two_seconds_cost_two_epochs():
+    story = Story(workers=8)
+    epochs, leaving = story.scheduler.epochs, story.cluster.workers[:5]
+    for node in leaving:
+        story.cluster.retire(node)
+        story.world.run(0.5)
+    assert story.world.run(10, lambda: len(story.scheduler.placement.members) == 3)
+    assert story.world.run(10, lambda: not story.scheduler.placement.benched)
+    assert story.scheduler.epochs - epochs == 2
+    assert story.finish() == []
+
+
+def test_newcomers_that_never_stop_coming_do_not_keep_a_worker_from_leaving():
+    story = Story(workers=3, period_s=1.0)
+    story.cluster.retire(leaving := story.cluster.workers[0])
+    for _ in range(round(TIMEOUTS.stall * TICK_S) + 1):
+        story.cluster.add_worker()
+        story.world.run(1)
+    assert not leaving.alive
+
+
+def test_a_newcomer_that_goes_again_before_it_has_served_ends_no_epoch():
+    story = Story()
+    epochs = story.scheduler.epochs
+    story.cluster.add_worker()
+    assert story.world.run(1, lambda: len(story.scheduler.membership.workers) == 3)
+    story.world.kill(story.cluster.workers[-1])
+    story.world.run(5)
+    assert story.scheduler.epochs == epochs
+
+
+@pytest.mark.parametrize("late_s", [1.8, 2.2])
+def test_ranks_do_not_avoid_a_new_primary_for_being_slow_to_take_them_up(monkeypatch, late_s):
+    story = Story(period_s=5.0)
+    world, epochs = story.world, story.scheduler.epochs
+    for _ in range(2):
+        story.cluster.add_worker()
+    late = story.cluster.workers[-1]
+    install = late.machine._install
+
+    def wake():
+        late.is_busy = False
+        world.resume(late)
+
+    def install_slowly(message):
+        install(message)
+        late.paused = late.is_busy = True
+        world.after(late_s, wake)
+        monkeypatch.undo()
+
+    monkeypatch.setattr(late.machine, "_install", install_slowly)
+    world.run(10)
+    assert late.machine.view.ranks and story.scheduler.membership.news == []
+    assert story.scheduler.epochs == epochs + 1
