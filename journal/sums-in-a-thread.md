@@ -84,7 +84,7 @@ The first put, which runs in Python, took 17 to 32 ms, against 14 to 21 before. 
 - **Fortran order.** The fastest axis is kept, so each element loads and stores three results in the second cache. Walking strips of it through all rows would keep the bits, but needs loops with a single number as a factor.
 - **Steps of 2 ms.** Each promised step holds a copy's room, so 4 MiB allows seven steps, and a commit takes longer than that. With the GIL released, half of the steps were skipped, before and after.
   Counting the tiny pieces apart from the rooms would help, but changes the planned memory.
-- **A higher sum shares those rooms** with lower ones ([9900](bugs/9900-higher-sum-lacks-room-beside-slow-lower-sums.md)).
+- **A higher sum shares those rooms** with lower ones, which may now hold only half ([9900](bugs/9900-higher-sum-lacks-room-beside-slow-lower-sums.md)).
 
 ## Wrong guesses
 

@@ -13,7 +13,9 @@ A large job that starts can cost a top-priority alert steps: six in 1 of 16 subm
 A new job's document never shares a link with the run states. The root of the relay tree fetches it from the scheduler on a further link, and run states overtake whatever waits for a download.
 They may, since a run state names a job only once every worker has it.
 
-**What is left** are the six steps in 1 of 16 submits, which came from page faults on the ranks. They were not looked at again.
+**What is left** are the six steps in 1 of 16 submits, which came from page faults on the ranks. That cause is a suspicion, and a later attempt did not repeat them.
+An alert with a step every 4 ms, whose promises last a quarter of a second, skipped none of 4,046 steps in four runs while a lower job of 190 MB a rank began. The machine was busy.
+Faulting the buffers in on another thread would be a small change, since long tasks have one already. It was not made: nothing shows a gain, and a rank that can start no thread would then get no buffers.
 
 ## Test
 

@@ -2,7 +2,7 @@
 
 This page is generated. [The README](README.md) explains it.
 
-## Open: 45
+## Open: 44
 
 | Number | Bug | Harm |
 |---|---|---|
@@ -50,7 +50,6 @@ This page is generated. [The README](README.md) explains it.
 | [9002](9002-a-cut-off-cluster-deposes-its-replacement.md) | A cluster that is cut off takes the lead back from its replacement | stops |
 | [9403](9403-new-cluster-promotes-an-untried-replacement.md) | A new cluster lets an untried replacement take over | stops |
 | [9602](9602-state-may-not-share-a-factory.md) | A state is refused for the factory of its `defaultdict` | stops |
-| [9900](9900-higher-sum-lacks-room-beside-slow-lower-sums.md) | A higher job that sums skips steps beside a lower job's slow sums | promise |
 
 ## Partly fixed: 54
 
@@ -111,7 +110,7 @@ This page is generated. [The README](README.md) explains it.
 | [9105](9105-rooms-for-particles-exceed-the-worker.md) | The third priority that reads particles is refused on any worker | stops |
 | [9401](9401-old-state-goes-on-on-a-single-block.md) | An earlier release's state behind values for each block goes on on a single block | wrong |
 
-## Fixed: 1363
+## Fixed: 1364
 
 | Number | Bug | Harm |
 |---|---|---|
@@ -1473,6 +1472,7 @@ This page is generated. [The README](README.md) explains it.
 | [9701](9701-solver-that-holds-the-gil-skips-steps-with-sums.md) | A solver that holds the GIL skips steps that have sums | promise |
 | [9702](9702-narrowed-sums-exceed-buffer-bytes.md) | Sums of narrowed elements exceed `buffer_bytes` | promise |
 | [9800](9800-a-link-test-runs-on-through-an-epoch.md) | A test of a link runs on through an epoch, and floods it | stops |
+| [9900](9900-higher-sum-lacks-room-beside-slow-lower-sums.md) | A higher job that sums skips steps beside a lower job's slow sums | promise |
 | [9940](9940-granted-copies-pass-the-memory-limit.md) | Large results take a worker past its limit on starved cores | promise |
 | [9960](9960-no-stand-in-before-the-first-heartbeat.md) | A scheduler that is lost before its first heartbeat is never replaced | stops |
 | [9961](9961-a-stale-vacancy-replaces-a-sound-scheduler.md) | A stand-in replaces a sound scheduler as its worker returns from a cut | promise |

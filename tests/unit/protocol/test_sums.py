@@ -382,7 +382,6 @@ def test_the_copies_for_sums_count_against_buffer_bytes(large):
     assert reserve(3) and handoff.position == 0
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="bug 9900")
 def test_a_higher_sum_has_room_for_its_copy_while_lower_sums_hold_theirs(large):
     lower, higher = large.contract(compile_job("", moments(large.arrays["f"], 2), None).analyses).clauses
     buffers = Buffers(large.declared[0], None, Handoff(0))
@@ -399,7 +398,8 @@ def test_a_higher_sum_has_room_for_its_copy_while_lower_sums_hold_theirs(large):
     step = 0
     while reserve(step, {0, 1}):
         step += 1
-    assert reserve(step, {1})
+    assert step == buffers.slots // 2
+    assert all(reserve(later, {1}) for later in range(step, buffers.slots))
 
 
 def test_a_sum_reaches_a_task_that_has_moved_to_the_coordinator():

@@ -9,7 +9,7 @@ from __future__ import annotations
 from collections.abc import Callable
 from dataclasses import dataclass, field
 from functools import partial
-from math import ceil
+from math import ceil, inf
 
 import numpy as np
 
@@ -345,13 +345,29 @@ class Buffers:
         """Returns None if the step has to wait for room. One that is only cut anew never waits for a slot."""
         if not cut.aside_bytes:
             return NOTHING_ASIDE
-        if held and len(held.aside) >= cut.aside_bytes:
+        if not (held and held.readers == readers) and self._crowds_higher_sums(cut, held):
+            return None
+        if held and len(held.aside) >= self.asides.size_bytes:
             return held.aside
         if self.asides.idle:
             return self.asides.take(self.asides.size_bytes)
         if len(self.asides) < self.slots or (held and (held.aside or held.readers == readers)):
             self.deferred_task = self.deferred_task or self._add_aside
         return None
+
+    def _crowds_higher_sums(self, cut: Cut, held: Reservation | None) -> bool:
+        """Whether the step's sums would take over half of the rooms that the next higher sums may have.
+
+        A room is free only once its last sum is made, and a lower priority's may take any time.
+        """
+        lowest = min(cut.sum_priorities, default=inf)
+        if not (above := sum(priority > lowest for priority in self.contract.largest.sum_priorities)):
+            return False
+        promised = (other for other in self.reserved.values() if other.aside)
+        free_soon = sum(
+            other is held or min(other.cut.sum_priorities, default=inf) > lowest for other in promised
+        )
+        return len(self.asides) - len(self.asides.idle) - free_soon >= max(1, self.slots >> above)
 
     def _add_aside(self) -> None:
         self.asides.add(pages.touched(self.asides.size_bytes))

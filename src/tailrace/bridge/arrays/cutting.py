@@ -144,6 +144,7 @@ class Cut:
         moves = [move for extent in self._extents.values() for move in extent.moves]
         self._kernels = make_kernels(self._sums) if self._sums else ()
         self.has_sums = bool(self._sums)
+        self.sum_priorities = {placed.priority for placed in self._sums}
         self.takes_views = not (self.particles or any(read.lists for read in reads))
         """Whether `work` is all that `put` does for a step, and that needs only the forms of the arrays."""
         self._copies: list[_Copy] = []
