@@ -23,8 +23,11 @@ def news() -> bytes:
 def release(queue: Queue, /) -> None:
     """Lets go of the buffers that are done with. If the queue is being written, there is news afterwards."""
 
-def create(key: bytes, channel: tuple[bytes, bytes, int] = ..., /) -> Queue:
-    """A queue with no socket yet. A channel also needs the peer's key, the link's mark and a name."""
+def create(key: bytes, channel: tuple[bytes, bytes, int, int] = ..., /) -> Queue:
+    """A queue with no socket yet.
+
+    A channel also needs the peer's key, the link's mark, a name, and its grant until the peer's first header.
+    """
 
 def attach(queue: Queue, fd: int, early: bytes = ..., /) -> None:
     """Gives an open queue its socket, once. A channel first takes the bytes that have been read already."""

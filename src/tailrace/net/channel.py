@@ -18,7 +18,7 @@ from tailrace.net.connection import Connection
 from tailrace.net.frames import FrameReader
 from tailrace.net.stream import bulk, gates
 from tailrace.net.stream.parsing import Reader
-from tailrace.net.stream.segments import MAX_BODY_BYTES, take_bodies
+from tailrace.net.stream.segments import MAX_BODY_BYTES, UNLIMITED, take_bodies
 from tailrace.net.stream.tags import LinkKeys
 from tailrace.protocol.state_machine import Message, Payload, Use
 
@@ -96,7 +96,8 @@ class Channel(Connection):
         self._loop, self._frames = asyncio.get_running_loop(), FrameReader(self._deliver, self._allocate)
         self._inner_readers = [self._frames]
         bulk.start_thread()
-        self.queue = _sender.create(keys.sending, (keys.receiving, keys.mark, number := next(_names)))
+        number, granted_bytes = next(_names), 0 if self._use is Use.BULK else UNLIMITED
+        self.queue = _sender.create(keys.sending, (keys.receiving, keys.mark, number, granted_bytes))
         bulk.collectors[number] = self
         if self._use is Use.BULK:
             sockets.retry_promptly(self._socket)

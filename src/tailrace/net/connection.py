@@ -210,6 +210,11 @@ class Connection(asyncio.BufferedProtocol):
         return self._listener is not None and (is_unannounced or not self.proven)
 
     @property
+    def is_ranks_bulk_link(self) -> bool:
+        """Whether it is the worker's end of one."""
+        return self._use is Use.BULK and not self._dialled
+
+    @property
     def is_in_transfer(self) -> bool:
         """Whether a payload has partly come over the network."""
         return self.token is not None and self._reader is not None and self._reader.unfilled is not None
@@ -243,6 +248,31 @@ class Connection(asyncio.BufferedProtocol):
         """Keeps a peer that can send at this rate from filling the network's queues."""
         if not self._is_closing():
             sockets.limit_window(self._socket, bytes_per_s)
+
+    def probe(self) -> Callable[[], bool]:
+        """Sends a header. Returns a test of whether the machine at the other end has acknowledged it."""
+        self._send_header()
+        written_bytes = self.traffic.bytes_out
+
+        def is_acknowledged() -> bool:
+            if not self._transport or self._transport.is_closing():
+                return True
+            pending_bytes = self._transport.get_write_buffer_size() + sockets.unacknowledged_bytes(
+                self._socket
+            )
+            return self.traffic.bytes_out - pending_bytes >= written_bytes
+
+        return is_acknowledged
+
+    @property
+    def least_round_trip_s(self) -> float:
+        return 0.0 if self._is_closing() else sockets.round_trip_s(self._socket)
+
+    def reset(self, reason: str) -> None:
+        """Fails, and so has the peer's kernel drop all that it has yet to deliver."""
+        if not self._is_closing():
+            sockets.discard_on_close(self._socket)
+        self.fail(reason)
 
     @property
     def is_unanswered(self) -> bool:
@@ -452,6 +482,13 @@ class Connection(asyncio.BufferedProtocol):
         self.drain()
         if self._listener:
             self._listener.opened()
+        if self.is_ranks_bulk_link and not self.traffic.bytes_out:  # The rank waits for its first grant.
+            self._send_header()
+
+    def _send_header(self) -> None:
+        if self._segments:
+            self._segments.owes_header = True
+            self.drain()
 
     def _purposes(self) -> Iterator[Purpose]:
         for name in self.names or [contact.join(*self._socket.getsockname()[:2])]:

@@ -401,7 +401,8 @@ static PyObject *create(PyObject *Py_UNUSED(module), PyObject *arguments) {
     const char *key, *peers_key = NULL, *mark = NULL;
     Py_ssize_t sizes[] = {0, KEY_BYTES, MARK_BYTES};
     long name = 0;
-    if (!PyArg_ParseTuple(arguments, "y#|(y#y#l)", &key, sizes, &peers_key, sizes + 1, &mark, sizes + 2, &name))
+    unsigned long long granted = 0;
+    if (!PyArg_ParseTuple(arguments, "y#|(y#y#lK)", &key, sizes, &peers_key, sizes + 1, &mark, sizes + 2, &name, &granted))
         return NULL;
     if (!openssl.finish || sizes[0] != KEY_BYTES || sizes[1] != KEY_BYTES || sizes[2] != MARK_BYTES)
         return PyErr_Format(PyExc_ValueError, "a key has %d bytes, and needs `use_openssl` first", KEY_BYTES);
@@ -413,8 +414,10 @@ static PyObject *create(PyObject *Py_UNUSED(module), PyObject *arguments) {
     Channel *channel = queue->channel = mark ? calloc(1, sizeof *channel) : NULL;
     if (channel) channel->name = name, channel->ending = -1;
     if (open_tagger(&queue->bodies, key) &&
-        (!mark || (channel && open_tagger(&channel->headers, key) && open_incoming(&channel->incoming, peers_key, mark))))
+        (!mark || (channel && open_tagger(&channel->headers, key) && open_incoming(&channel->incoming, peers_key, mark)))) {
+        if (channel) channel->incoming.latest.granted = granted;
         return capsule;
+    }
     Py_DECREF(capsule);
     return PyErr_NoMemory();
 }

@@ -152,6 +152,9 @@ class Shell(Generic[M]):
             self.machine.opened(link)
         self.flush_soon()
 
+    def accepted(self, link: Link) -> None:
+        """A peer that has dialled this process has proved itself, and has yet to send a message."""
+
     def lost(self, link: Link, reason: str, ending: Ending) -> None:
         if link in self._unproven:
             reason = self._locator.explain(reason)
@@ -323,6 +326,8 @@ class _Listener:
     def opened(self) -> None:
         if self._link < 0:  # The machine dialled it.
             self._shell.opened(self._link)
+        else:
+            self._shell.accepted(self._link)
 
     def lost(self, reason: str, ending: Ending) -> None:
         self._shell.lost(self._link, reason, ending)

@@ -2,10 +2,12 @@
 
 import asyncio
 import errno
+import fcntl
 import os
 import socket
 import struct
 import sys
+import termios
 from contextlib import suppress
 
 from tailrace.protocol.state_machine import Ending
@@ -126,6 +128,11 @@ def round_trip_s(sock: socket.socket) -> float:
     """The least that the kernel has measured lately."""
     info = sock.getsockopt(socket.IPPROTO_TCP, socket.TCP_INFO, TCP_INFO_MIN_RTT_US.stop)
     return int.from_bytes(info[TCP_INFO_MIN_RTT_US], sys.byteorder) / 1e6
+
+
+def unacknowledged_bytes(sock: socket.socket) -> int:
+    """Of what has been written. The peer's kernel acknowledges bytes even if its process cannot read them."""
+    return int.from_bytes(fcntl.ioctl(sock.fileno(), termios.TIOCOUTQ, bytes(4)), sys.byteorder)
 
 
 def limit_window(sock: socket.socket, bytes_per_s: float) -> None:

@@ -393,11 +393,9 @@ class _StoreShell(Shell[Store]):
         elif isinstance(message, Probe) and self.machine.is_summoned_by(message):
             self._locator.hear_of(message.scheduler)
             self.follow_contact()
-        if isinstance(message, Attach) and message.bulk:
-            self._intake.attach(link)
-        elif isinstance(message, Hello) and message.channel is PeerChannel.TILES:
+        if isinstance(message, Hello) and message.channel is PeerChannel.TILES:
             self.connections[link].use_grants(self._intake.hear_request)
-        elif isinstance(message, Attach):
+        elif isinstance(message, Attach) and not message.bulk:
             self.connections[link].make_control_link()
             self.watch_peers_machine(link)
         elif isinstance(message, Join):
@@ -441,6 +439,10 @@ class _StoreShell(Shell[Store]):
         if link == self._scheduler_link:
             self._close_links_of_old_tokens()
         super().opened(link)
+
+    def accepted(self, link: Link) -> None:
+        if (connection := self.connections.get(link)) and connection.is_ranks_bulk_link:
+            self._intake.attach(link)
 
     def dial(self, link: Link, address: str, use: Use) -> None:
         if address == HELPER:

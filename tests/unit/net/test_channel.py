@@ -33,7 +33,7 @@ class Pair(Reader):
         super().__init__(0)
         openssl.functions()
         _sender.start()
-        self.queue = _sender.create(RANKS_KEY, (WORKERS_KEY, MARK, -1))
+        self.queue = _sender.create(RANKS_KEY, (WORKERS_KEY, MARK, -1, segments.UNLIMITED))
         near, self.socket = socket.socketpair()
         with near:
             near.setblocking(False)

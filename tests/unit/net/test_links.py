@@ -13,6 +13,7 @@ import threading
 import time
 import weakref
 from contextlib import suppress
+from functools import partial
 from unittest import mock
 
 import numpy as np
@@ -50,7 +51,7 @@ def on_loop(function, *arguments):
 class Link:
     """A dialled connection on the background loop, and a plain socket as its peer."""
 
-    def __init__(self, use, *, token="token", listening=True):
+    def __init__(self, use, *, token="token", listening=True, grants=True):
         self.events = queue.Queue()
         kind = channel.Channel if use in channel.USES else connection.Connection
         self.connection = kind(self, "token", dialled=True, use=use)
@@ -75,6 +76,8 @@ class Link:
             """The frames that the peer has read."""
             checked = frames.FrameReader(lambda *frame: self.heard.append(frame))
             self.segments = Segments(end.value.value[0], checked, [])
+            if use is Use.BULK and grants:
+                self.answer(b"")
 
     def answer(self, body):
         """Sends a segment from the peer, which confirms all that it has read."""
@@ -292,6 +295,36 @@ def test_bulk_goes_out_after_its_delay_while_another_thread_holds_the_gil():
     assert [(message, bytes(load)) for message, load in link.heard] == [(Beat(), payload.tobytes())]
     link.answer(frames.head(Beat(), 0))
     assert link.next() == Beat()
+
+
+def test_a_new_bulk_link_sends_no_piece_before_its_first_grant():
+    """Each epoch has ranks dial, and their pieces would all be in the queue of a slow link by then."""
+    link = Link(Use.BULK, grants=False)
+    link.send(bytes(100_000))
+    link.segments.filled(link.peer.recv_into(link.segments.room()))
+    link.segments.granted = 20_000
+    link.answer(b"")
+    while link.segments.taken_bytes < 20_000:
+        link.segments.filled(link.peer.recv_into(link.segments.room()))
+    assert link.segments.taken_bytes == 20_000
+    link.segments.granted = 200_000
+    link.answer(b"")
+    link.read_until(Beat())
+
+
+def test_a_probe_is_acknowledged_once_the_peers_machine_has_it_and_a_reset_reaches_the_peer():
+    link = Link(Use.PLAIN)
+    eventually(partial(on_loop, on_loop(link.connection.probe)), "the acknowledgement")
+    link.send(bytes(BIG_BYTES))
+    is_acknowledged = on_loop(link.connection.probe)
+    assert not on_loop(is_acknowledged)
+    link.read_until(Beat())
+    eventually(partial(on_loop, is_acknowledged), "the acknowledgement")
+    on_loop(link.connection.reset, "enough")
+    assert link.next() is Ending.UNKNOWN
+    with pytest.raises(ConnectionResetError):
+        while link.peer.recv(1 << 20):
+            pass
 
 
 def test_bulk_holds_a_payload_until_it_is_written_or_dropped_and_stalls_no_other_link():

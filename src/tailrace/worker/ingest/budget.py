@@ -11,6 +11,8 @@ their heartbeats carry it, in case the machines' clocks differ.
 from collections.abc import Callable
 from math import inf
 
+from tailrace.protocol.state_machine import TICK_S
+
 LEAST_GRANT_BYTES = 16 << 10
 """A body of up to this size shows no progress until it is whole."""
 LEAST_ROUND_TRIP_S, LONGEST_ROUND_TRIP_S = 0.02, 0.4
@@ -50,6 +52,11 @@ class PathBudget:
     @property
     def round_trip_s(self) -> float:
         return min(max(LEAST_ROUND_TRIP_S, self._measured_s), LONGEST_ROUND_TRIP_S)
+
+    @property
+    def patience_s(self) -> float:
+        """An answer that takes longer than this is late."""
+        return TICK_S + 2 * self.round_trip_s
 
     @property
     def size_bytes(self) -> int:

@@ -142,15 +142,19 @@ class Grants:
         if self.is_free and size_bytes:
             self.budget.bytes_per_s = max(size_bytes / max(waited_s, POLL_S), self.budget.bytes_per_s / 2)
             if self._full_s > 2 * QUICK_S:
-                self.budget.bytes_per_s = size_bytes / waited_s
-                self._set_free(False)
+                self.take_control(size_bytes / waited_s)
+
+    def take_control(self, bytes_per_s: float) -> None:
+        """Ends the ranks' freedom, since their pieces have come at only this rate."""
+        self.budget.bytes_per_s = bytes_per_s
+        self._set_free(False)
 
     def advance(self) -> None:
         """Notes what has come, and grants what the budget then allows."""
         now, outstanding_bytes, size_bytes, able = self._clock(), 0, 0, []
         seconds = now - self._looked_at[0] if self._looked_at else 0.0
         kept = exp(-seconds * self.budget.bytes_per_s / self.budget.size_bytes)
-        patience_s = TICK_S + 2 * self.budget.round_trip_s
+        patience_s = self.budget.patience_s
         # A paused sender holds nobody up. But one is not paused while it merely waits in a queue with others.
         paused_before = (now if now - self._heard_at > patience_s else self._answered_up_to) - patience_s
         for sender, own in list(self._requests.items()):

@@ -11,6 +11,7 @@ from tailrace.net.connection import Connection
 from tailrace.net.stream.parsing import READ_BYTES
 from tailrace.protocol.state_machine import Link
 from tailrace.protocol.wire.messages import Key
+from tailrace.worker.ingest.floods import Floods
 from tailrace.worker.ingest.grants import POLL_S, Grants
 
 LARGE_BYTES = 4 << 20
@@ -39,6 +40,7 @@ class Intake:
     ) -> None:
         """`working_s` is as in `Pump`."""
         self.grants = Grants(clock, working_s)
+        self._floods = Floods(self.grants, clock)
         self.slowest_s = 0.0
         """How long a large piece may take to come. Every heartbeat to a rank says so."""
         self._slowest = (0.0, 0)
@@ -126,6 +128,9 @@ class Intake:
         )
         size_bytes, busy_s, working_s = (
             now - then for now, then in zip(self._at_last_tick, before, strict=True)
+        )
+        self._floods.tick(
+            self._connections.values(), self._busy_since if self._arrivals else None, total_bytes
         )
         self.grants.watch_free(size_bytes, busy_s - working_s)
         self._grant_soon()
