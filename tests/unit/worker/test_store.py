@@ -363,6 +363,7 @@ def test_a_standby_passes_on_a_complaint_that_is_firm_or_that_most_ranks_share(s
     [(TIMEOUTS.failover - 1, True, False), (TIMEOUTS.failover, True, True), (TIMEOUTS.uneasy, False, True)],
 )
 def test_a_primary_keeps_a_machine_while_any_of_its_ranks_delivers(store, ticks, is_heard, upheld):
+    store.tick(TIMEOUTS.failover)  # A new epoch would need a longer silence.
     store.follow([0], 1)
     store.put(0)
     for _ in range(ticks):
