@@ -22,7 +22,7 @@ RACKS, WORKERS_EACH = 4, 8
 PERIOD_S = 2.0
 INSTALL_S, FIRST_INSTALL_S = (0.2, 0.8), (0.5, 2.2)
 """The least and the most."""
-SLOW_S, QUEUE_S, LOSS = 45, 1.0, 0.1
+SLOW_S, QUEUE_S, LOSS = 20, 1.0, 0.1
 """For how long a link is slow, how deep its queue is, and the share of messages that a full one drops."""
 
 
@@ -32,7 +32,7 @@ class WideWorld(World):
         self.installs_take_time = False
         self.behind_slow_link, self.tile_s = set(), 0.0
         """The nodes of one machine, and how long each tile for them takes up its link."""
-        self._link_free_at, self._epochs = 0.0, {}
+        self._last_tiles, self._epochs = {}, {}
 
     def flush(self, node):
         if isinstance(node.machine, Store) and not node.paused:
@@ -48,14 +48,20 @@ class WideWorld(World):
         if node.alive:
             self.give_turn(node)
 
+    def _close(self, end):
+        """What is not yet in the queue is never sent."""
+        if end.other in self._last_tiles:
+            self._last_tiles[end.other] = min(self._last_tiles[end.other], self.now + QUEUE_S)
+        super()._close(end)
+
     def _post(self, end, item):
         """TCP keeps the queue full while tiles wait, and all else that comes in stands in it too."""
         sender = end.other.node
         if end.node in self.behind_slow_link and sender not in self.behind_slow_link and not sender.host:
+            free_at = max([self.now, *self._last_tiles.values()])
             if type(item) is tuple and isinstance(item[0], TileCopy):
-                self._link_free_at = max(self.now, self._link_free_at) + self.tile_s
-                end.due = max(end.due, self._link_free_at)
-            delay_s = min(QUEUE_S, max(0, self._link_free_at - self.now))
+                self._last_tiles[end] = end.due = max(end.due, free_at + self.tile_s)
+            delay_s = min(QUEUE_S, free_at - self.now)
             while delay_s >= QUEUE_S and self.rng.random() < LOSS:
                 delay_s = 2 * delay_s + 0.2
             end.due = max(end.due, self.now + delay_s)
@@ -91,9 +97,13 @@ class Wide:
         self.simulation.start()
         assert world.run(10, lambda: self.simulation.position > 2 and cluster.is_repaired())
         world.installs_take_time = True
-        self._started_at, self._epochs = world.now, cluster.scheduler.machine.epochs
+        self.begin_count()
         self.victims, self.evicted, self.tell = set(), set(), lambda news: None
         world.check = self._follow_news
+
+    def begin_count(self):
+        self._started_at = self.world.now
+        self._epochs = self._told_epochs = self.cluster.scheduler.machine.epochs
 
     def workers_of(self, machines):
         return [node for node in self.cluster.live_workers() if node.machine.member.machine in machines]
@@ -123,6 +133,12 @@ class Wide:
     def _follow_news(self, node):
         if node is self.cluster.scheduler:
             scheduler = node.machine
+            if self._told_epochs != scheduler.epochs:
+                self._told_epochs, placement = scheduler.epochs, scheduler.placement
+                counts = len(placement.members), len(set(placement.primaries)), len(placement.benched)
+                scheduler.membership.news.append(
+                    "{} workers serve, {} have ranks, {} are benched".format(*counts)
+                )
             for news in scheduler.membership.news + scheduler.balance.news:
                 self.tell(f"{self.world.now - self._started_at:5.1f} s, epoch {scheduler.epochs}: {news}")
                 self.evicted |= {news.split()[1]} if "no longer serves" in news else set()
@@ -178,9 +194,27 @@ def link_is_slow(wide):
     assert world.run(100, wide.cluster.is_repaired)
 
 
+def scheduler_dies(wide):
+    """One machine loses a second and a half at that moment, as to a hypervisor."""
+    wide.victims = set(late := wide.workers_of(wide.machines[-1:]))
+    wide.world.kill(wide.cluster.scheduler)
+    wide.world.after(1.5, befall(wide.world, late, "pause"))
+    wide.cluster.restart_scheduler()
+    wide.begin_count()
+    wide.run_until_calm()
+    assert wide.cluster.is_repaired()
+
+
 STORIES = {
     story.__name__.replace("_", "-"): story
-    for story in (rack_loses_power, rack_retires, rack_joins, machine_is_cut_off, link_is_slow)
+    for story in (
+        rack_loses_power,
+        rack_retires,
+        rack_joins,
+        machine_is_cut_off,
+        link_is_slow,
+        scheduler_dies,
+    )
 }
 
 

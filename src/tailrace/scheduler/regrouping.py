@@ -30,9 +30,10 @@ class Regrouping:
 
         def as_placed(members: list[Member]) -> list[Member]:
             """Gives some workers the limits and the places that they would have if they alone served."""
-            names = {member.id for member in members}
+            given = {member.id: member for member in members}
             reporting = [worker.member for worker in membership.workers.values() if worker.report]
-            limited = [member for member in assignment.with_limits(reporting) if member.id in names]
+            everyone = assignment.with_limits([given.get(member.id, member) for member in reporting])
+            limited = [member for member in everyone if member.id in given]
             return assignment.keeping_places(before, limited)
 
         serving, benched = membership.select(
@@ -56,6 +57,11 @@ class Regrouping:
         for worker in [worker for worker in membership.workers.values() if worker.report is None]:
             self._machine.hangup(membership.remove(worker.link).link)
         members = [worker.member for worker in serving], [worker.member for worker in benched]
+        returning = [
+            own if own.id in former else membership.outages.on_return(own, ticks) for own in members[0]
+        ]
+        if returning != members[0] and registry.has_room_on(before, as_placed(returning)):
+            members = returning, members[1]
         placement = registry.place(
             before,
             entry.epoch,

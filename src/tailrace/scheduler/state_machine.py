@@ -49,7 +49,7 @@ from tailrace.scheduler.recovery.sealing import Sealing
 from tailrace.scheduler.recovery.suspect_jobs import CRASHES_BEFORE_REQUESTS_WAIT
 from tailrace.scheduler.recovery.takeover import Takeover
 from tailrace.scheduler.regrouping import Regrouping
-from tailrace.scheduler.step_boundaries import StepBoundaries
+from tailrace.scheduler.step_boundaries import LONGEST_WAIT_TICKS, StepBoundaries
 
 NEXT_PLACEMENT = "the workers to take up their work"
 """What the cluster waits for between two epochs, if nothing is in the way."""
@@ -237,12 +237,11 @@ class Scheduler(Machine):
         """A worker's link has closed. That ends the epoch at once only if the epoch counts on it."""
         name, placement = worker.member.id, self.placement
         self.membership.departed.add(name)
-        if not isinstance(self.phase, Running):
+        needed = placement.members + self._awaited()
+        if not isinstance(self.phase, Running) or any(member.id == name for member in needed):
             self.seal()
-        elif all(member.id != name for member in placement.members + placement.benched + placement.absent):
+        elif all(member.id != name for member in placement.benched):
             self.phase.batch.discard(name)
-        elif worker.drained_in != self._epoch:
-            self.seal()
         elif not self.membership.is_any_retiring(placement):  # A seal would begin their handovers again.
             self.phase.batch.add(name, self.ticks)
 
@@ -252,10 +251,20 @@ class Scheduler(Machine):
         return bool(self.registry.open_run and self.placement.fed() and not self._awaited())
 
     def _add_to_batch(self, worker: Worker) -> None:
-        """Leaves a newcomer or a leaver to the next epoch. During a seal that is the one in the making."""
-        running = self.phase.running if isinstance(self.phase, Appending) else self.phase
-        if isinstance(running, Running):
-            running.batch.add(worker.member.id, self.ticks, is_leaver=worker.leaving)
+        """Leaves a newcomer or a leaver to the next epoch. During a seal that is the one in the making.
+
+        One that is held down would only go on the bench, so it waits until it may be recalled.
+        """
+        running, name = (
+            self.phase.running if isinstance(self.phase, Appending) else self.phase,
+            worker.member.id,
+        )
+        if not isinstance(running, Running):
+            return
+        if self._has_steps and not worker.leaving and self.membership.outages.of(name).holds(self.ticks):
+            running.batch.discard(name)
+        else:
+            running.batch.add(name, self.ticks, is_leaver=worker.leaving)
 
     def _plan_seal(self, phase: Running) -> None:
         """Ends a working epoch, but only once a trial write has shown that the log has room for the next."""
@@ -276,9 +285,10 @@ class Scheduler(Machine):
 
     def _hear_excuses(self) -> None:
         """No timeout runs against a worker in the ticks that it is too busy to run."""
-        members = self.placement.members
+        members, late = self.placement.members, self.excuses.keys()
         is_repairing = not (isinstance(self.phase, Running) and self.registry.admission.run_state.complete)
         excuses = self.excuses = self._lateness.sift(self.excuses, members, is_repairing=is_repairing)
+        self.membership.outages.prolong(late - excuses.keys(), self.ticks)
         if not excuses:
             return
         self.membership.excuse(excuses, self.ticks)
@@ -369,7 +379,6 @@ class Scheduler(Machine):
                 for machine in machines:
                     self.membership.detours.add(self.placement, machine, primary, witness, self.ticks)
             case m.Drained() as drained, _:
-                worker.drained_in = drained.epoch
                 self.absences.drained(name)
                 self._release(worker.link, drained)
             case m.Stalled(self._epoch), Running() as running:
@@ -433,13 +442,12 @@ class Scheduler(Machine):
             if stale.link > link:
                 self.hangup(link)
                 return
-            self.hangup(self.membership.remove(stale.link).link)
+            self.hangup(stale.link)
+            self._lose(self.membership.remove(stale.link))
         self.membership.add(Worker(link, register.member, register.leaving))
         self._workers_epoch = max(self._workers_epoch, register.epoch)
         if isinstance(self.phase, Sealing):
             self.phase.ask(self.membership.workers[link], self._seal_message())
-        elif stale:
-            self.seal()
         else:
             self._add_to_batch(self.membership.workers[link])
 
@@ -495,8 +503,8 @@ class Scheduler(Machine):
             return True
         if (has_steps := self._has_steps) and not (self._has_settled or self._lacks_second_copies):
             return False
-        if phase.batch.is_complete(self.ticks, has_steps=has_steps):
-            return is_good_time or phase.batch.has_leavers
+        if (batch := phase.batch).is_open:
+            return batch.is_complete(self.ticks, has_steps=has_steps) and (is_good_time or batch.has_leavers)
         return is_good_time and (
             self.registry.may_improve_placement()
             or self._may_recall_a_worker()
@@ -505,9 +513,9 @@ class Scheduler(Machine):
 
     @property
     def _has_settled(self) -> bool:
-        """Whether every copy is in its place, and the epoch has lasted long enough to show any fault."""
-        epoch_ticks = self.ticks - self.membership.installed_at
-        return self.registry.admission.run_state.complete and epoch_ticks >= TIMEOUTS.failover
+        """Whether the epoch has lasted long enough to show any fault, and for its copies to move."""
+        least_ticks = TIMEOUTS.failover if self.registry.admission.run_state.complete else LONGEST_WAIT_TICKS
+        return self.ticks - self.membership.installed_at >= least_ticks
 
     @property
     def _lacks_second_copies(self) -> bool:
@@ -533,7 +541,7 @@ class Scheduler(Machine):
 
     def _may_recall_a_worker(self) -> bool:
         placement = self.placement
-        return bool(placement.benched) and self.membership.would_change(
+        return len(self.membership.workers) > len(placement.members) and self.membership.would_change(
             placement, self.absences.holders(placement), self.ticks
         )
 
@@ -681,6 +689,8 @@ class Scheduler(Machine):
 
     def _overview(self, known: tuple[int, int] | None) -> m.Overview:
         is_own, state = bool(self.epochs), self._rendezvous.state
+        linked = self.membership.workers.values() if isinstance(self.phase, Running) else ()
+        returned = {worker.member.id for worker in linked} if self.absences.absent else set()
         return m.Overview(
             self.placement if overview.supersedes(self.placement, known, is_own=is_own) else None,
             self.placement.run
@@ -688,7 +698,7 @@ class Scheduler(Machine):
             else NO_LEG,
             self.waiting_for,
             state.reason if state.fatal else "",
-            self.absences.silences(),
+            self.absences.silences(returned),
             is_learning=overview.is_learning(self.placement, known, is_own=is_own),
             missing_readers=self._request_handler.gatherings.missing_readers(),
         )

@@ -74,7 +74,7 @@ def test_a_long_time_on_the_bench_ends_once_the_second_copies_need_that_worker()
         world.run(3)
         world.resume(paused)
     world.run(5)
-    assert len(story.scheduler.placement.benched) == 1
+    assert (len(story.scheduler.placement.members), len(story.scheduler.membership.workers)) == (2, 3)
     world.kill(lost)
     world.run(3)
     assert status(story) == ("healthy", "")

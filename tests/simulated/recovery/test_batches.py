@@ -2,9 +2,12 @@
 
 import pytest
 
+from tailrace.protocol.control.placement import NO_SPEED
 from tailrace.protocol.state_machine import TICK_S
 from tailrace.protocol.timeouts import TIMEOUTS
 from tests.simulated import wide
+from tests.simulated.recovery.test_benching import cut_from_peers
+from tests.simulated.recovery.test_pulses import keep_busy, on_machine, settled_story
 from tests.simulated.story import Story
 
 DETECTION_S = 0.7
@@ -24,6 +27,20 @@ def test_a_rack_of_256_workers_costs_no_more_than_its_loss_would(name, epochs, i
     cost = wide.cost_of(name, machines=32)
     assert (cost.epochs, cost.evicted, cost.skips) == (epochs, set(), 0)
     assert cost.delay_s <= DETECTION_S + max(install_s)
+
+
+@pytest.mark.slow
+@pytest.mark.parametrize(("machines", "seed"), [(32, 0), (4, 1), (4, 2)])
+def test_a_machine_with_a_slow_link_goes_in_one_epoch_and_returns_in_another(machines, seed):
+    """The simulator has no grants, so it cannot show how soon the alerts come on such a link."""
+    cost = wide.cost_of("link-is-slow", machines, seed)
+    assert (cost.epochs, cost.evicted) == (2, set())
+
+
+@pytest.mark.slow
+def test_a_machine_that_misses_a_takeover_costs_one_epoch_more():
+    cost = wide.cost_of("scheduler-dies", machines=4)
+    assert (cost.epochs, cost.evicted, cost.skips) == (2, set(), 0)
 
 
 @pytest.mark.parametrize(("gap_s", "most_epochs"), [(0.3, 1), (1, 1), (2, 2), (4, 2)])
@@ -93,3 +110,53 @@ def test_ranks_do_not_avoid_a_new_primary_for_being_slow_to_take_them_up(monkeyp
     world.run(10)
     assert late.machine.view.ranks and story.scheduler.membership.news == []
     assert story.scheduler.epochs == epochs + 1
+
+
+def test_a_worker_that_stays_late_ends_one_epoch_and_returns_once_it_keeps_time():
+    story = settled_story(workers=3, machines=3)
+    epochs = story.scheduler.epochs
+    keep_busy(story, on_machine(story, "machine1"), 1.9, 20)
+    assert story.scheduler.epochs == epochs + 1
+    assert story.world.run(3, story.cluster.is_repaired)
+    assert story.finish() == []
+
+
+def test_a_worker_that_is_held_down_ends_no_epoch_until_it_may_serve():
+    story = Story(workers=3, period_s=1.0)
+    world, scheduler, sleeper = story.world, story.scheduler, story.cluster.workers[-1]
+    epochs = scheduler.epochs
+    for _ in range(3):
+        sleeper.paused = True
+        assert world.run(10, lambda: len(scheduler.placement.members) == 2)
+        world.resume(sleeper)
+        assert world.run(2.5, lambda: not scheduler._overview(None).absent)
+        assert world.run(15, story.cluster.is_repaired)
+    assert scheduler.epochs == epochs + 6
+    assert story.finish() == []
+
+
+def test_workers_that_die_on_the_bench_share_one_epoch():
+    story = Story(workers=6, period_s=1.0)
+    world, scheduler, benched = story.world, story.scheduler, story.cluster.workers[4:]
+    cut_from_peers(story, benched)
+    assert world.run(10, lambda: len(scheduler.placement.benched) == 2)
+    world.run(3)
+    epochs = scheduler.epochs
+    for node in benched:
+        world.kill(node)
+        world.run(0.5)
+    assert world.run(5, lambda: not scheduler.placement.benched)
+    assert scheduler.epochs == epochs + 1
+    assert story.finish() == []
+
+
+def test_a_relieved_worker_that_is_lost_returns_relieved():
+    story = Story(workers=3, period_s=1.0)
+    world, scheduler, slow = story.world, story.scheduler, story.cluster.workers[-1]
+    scheduler.placement.speeds[slow.machine.view.me] = NO_SPEED
+    slow.paused = True
+    assert world.run(10, lambda: len(scheduler.placement.members) == 2)
+    world.resume(slow)
+    assert world.run(10, story.cluster.is_repaired)
+    assert (slow.machine.view.speed, slow.machine.view.ranks) == (NO_SPEED, [])
+    assert story.finish() == []

@@ -11,7 +11,7 @@ from tailrace.protocol.timeouts import TIMEOUTS
 from tailrace.protocol.wire import messages as m
 from tailrace.scheduler.leadership.entries import Leader
 from tailrace.scheduler.membership.absent_workers import AbsentWorkers, departed_workers
-from tailrace.scheduler.membership.outages import Outage
+from tailrace.scheduler.membership.outages import Outage, Outages
 from tailrace.scheduler.membership.serving import Candidate, who_is_benched
 from tailrace.scheduler.membership.workers import Membership, Worker
 from tests.unit.machines import Driver, Idle, job, member
@@ -24,7 +24,15 @@ def placed(names):
 
 
 def benched(
-    cuts="", hearing="", machines="abcd", holders="", serving="abcd", fed="", leaving="", outages=None
+    cuts="",
+    hearing="",
+    machines="abcd",
+    holders="",
+    serving="abcd",
+    fed="",
+    leaving="",
+    outages=None,
+    queued="",
 ):
     """The workers are a to d. In `cuts`, "ab" says that a does not hear b, and in `hearing` that it does."""
     members = {
@@ -34,7 +42,11 @@ def benched(
         name: Candidate(
             worker,
             name in leaving,
-            m.Reach(heard=[peer for own, peer in hearing.split() if own == name], hears_ranks=name in fed),
+            m.Reach(
+                heard=[peer for own, peer in hearing.split() if own == name],
+                hears_ranks=name in fed,
+                round_trip_ticks=TIMEOUTS.beat * (name in queued),
+            ),
             (outages or {}).get(name, Outage()),
         )
         for name, worker in members.items()
@@ -55,6 +67,7 @@ def benched(
         ({"cuts": "ab", "hearing": "ac bc cd", "holders": "bx"}, "a", "last copies"),
         ({"cuts": "ab", "hearing": "ac bc cd", "serving": "bcd"}, "a", "work in progress"),
         ({"cuts": "ab ac", "hearing": "ad bd cd"}, "a", "machines in reach"),
+        ({"cuts": "ab", "queued": "a"}, "a", "link"),
         ({"cuts": "ab", "outages": {"a": Outage(0, 30)}}, "a", "steadiness"),
         ({"cuts": "ba"}, "b", "seniority"),
     ],
@@ -63,6 +76,31 @@ def test_a_cut_benches_the_workers_of_lower_standing_and_says_why(measured, lose
     reasons = benched(**measured)
     assert "".join(sorted(reasons)) == losers
     assert all(reason.endswith(f"for its {criterion}") for reason in reasons.values())
+
+
+@pytest.mark.parametrize(
+    ("measured", "losers"),
+    [
+        ({}, "d"),
+        ({"queued": "d"}, "cd"),
+        ({"outages": {"c": Outage(0, 30)}}, "cd"),
+        ({"queued": "d", "holders": "cx"}, "d"),
+        ({"queued": "d", "machines": "xxzz"}, "d"),
+        ({"queued": "d", "serving": "abc"}, "d"),
+    ],
+)
+def test_a_machine_goes_as_a_whole_if_its_link_is_to_blame_and_no_copy_needs_it(measured, losers):
+    reasons = benched(**{"cuts": "ad", "hearing": "ab bc cd", "machines": "xyzz", **measured})
+    assert "".join(sorted(reasons)) == losers
+
+
+def test_the_holds_of_one_machine_end_together():
+    a, b, c = (replace(member(name), machine=machine) for name, machine in zip("abc", "xxy", strict=True))
+    outages = Outages()
+    outages.add([a, c], {}, 0, had_worked=True)
+    outages.add([b], {}, 10, had_worked=True)
+    ticks = TIMEOUTS.hold_down
+    assert (outages.held(ticks + 9), outages.held(ticks + 10)) == ({"a", "b"}, set())
 
 
 def test_workers_that_want_to_leave_serve_only_if_all_do():

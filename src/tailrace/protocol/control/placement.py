@@ -33,6 +33,8 @@ class Member(Struct, frozen=True):
     """The address that it has reserved for a stand-in scheduler."""
     rack: str = ""
     """Empty if it was given none. `failure_groups.py` says which workers may fail together."""
+    first_speed: float = 1.0
+    """The speed with which it begins to serve. The scheduler lowers that of one which has been slow."""
 
     @property
     def most_bytes(self) -> int:

@@ -5,7 +5,7 @@ declared lost. Silence never ends that wait. It ends when the worker's machine r
 operator gives the worker up.
 """
 
-from collections.abc import Callable, Iterable, Set
+from collections.abc import Callable, Container, Iterable, Set
 
 from tailrace.protocol.control.placement import Member, Placement
 from tailrace.protocol.control.status import Silence
@@ -39,9 +39,10 @@ class AbsentWorkers:
     def absent(self) -> list[Member]:
         return [member for member, _ in self._absent.values()]
 
-    def silences(self) -> list[Silence]:
-        ticks = self._machine.ticks
-        return [Silence("worker", member.name, (ticks - at) * TICK_S) for member, at in self._absent.values()]
+    def silences(self, returned: Container[str] = ()) -> list[Silence]:
+        """Leaves out the workers that have `returned`, and only wait for an epoch."""
+        ticks, silent = self._machine.ticks, (own for n, own in self._absent.items() if n not in returned)
+        return [Silence("worker", member.name, (ticks - at) * TICK_S) for member, at in silent]
 
     def inherit(self, placement: Placement) -> None:
         self.pairs = set(placement.former_holders)

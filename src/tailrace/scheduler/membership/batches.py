@@ -19,6 +19,10 @@ class Batch:
     has_leavers: bool = False
     """Whether one has asked to leave. Its batch system may kill it soon, so it waits for no step to end."""
 
+    @property
+    def is_open(self) -> bool:
+        return bool(self._workers)
+
     def add(self, member_id: str, ticks: int, *, is_leaver: bool = False) -> None:
         self._first_at, self._last_at = self._first_at if self._workers else ticks, ticks
         self._workers.add(member_id)
@@ -29,4 +33,4 @@ class Batch:
 
     def is_complete(self, ticks: int, *, has_steps: bool) -> bool:
         quiet_at = min(self._last_at + TIMEOUTS.suspect, self._first_at + TIMEOUTS.stall)
-        return bool(self._workers) and ticks >= (quiet_at if has_steps else self._first_at + TIMEOUTS.regroup)
+        return ticks >= (quiet_at if has_steps else self._first_at + TIMEOUTS.regroup)

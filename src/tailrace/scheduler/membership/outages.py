@@ -4,9 +4,15 @@ A probe shows whether a path works now, but not whether it will last. Every retu
 starts the work in progress again. The waits have no upper limit, so that a step of any length can end.
 """
 
+from collections import Counter
+from collections.abc import Mapping, Sequence, Set
 from typing import NamedTuple
 
+from msgspec.structs import replace
+
+from tailrace.protocol.control.placement import NO_SPEED, Member, Placement
 from tailrace.protocol.timeouts import TIMEOUTS
+from tailrace.protocol.wire.messages import Reach
 
 
 class Outage(NamedTuple):
@@ -16,9 +22,15 @@ class Outage(NamedTuple):
     hold_ticks: int = 0
     false_starts: int = 0
     """How many times in a row it was lost before all copies had reached their places."""
+    prolonged_to: int = 0
+    """The tick before which the hold does not end, whatever its own length."""
+
+    @property
+    def ends_at(self) -> int:
+        return max(self.began_at + self.hold_ticks, self.prolonged_to)
 
     def holds(self, ticks: int) -> bool:
-        return ticks < self.began_at + self.hold_ticks
+        return ticks < self.ends_at
 
     def is_recent(self, ticks: int) -> bool:
         return self.holds(ticks - TIMEOUTS.relapse)
@@ -27,3 +39,65 @@ class Outage(NamedTuple):
         before = self if self.is_recent(ticks) else Outage()
         false_starts = 0 if had_worked else before.false_starts + 1
         return Outage(ticks, max(TIMEOUTS.hold_down, 2 * before.hold_ticks), false_starts)
+
+
+class Outages:
+    """The workers' recent outages. Those of one machine end together, so that one epoch recalls them all."""
+
+    def __init__(self) -> None:
+        self._latest: dict[str, tuple[Member, Outage]] = {}
+
+    def of(self, member_id: str) -> Outage:
+        return self._latest[member_id][1] if member_id in self._latest else Outage()
+
+    def held(self, ticks: int) -> set[str]:
+        return {name for name, (_, outage) in self._latest.items() if outage.holds(ticks)}
+
+    def on_return(self, member: Member, ticks: int) -> Member:
+        lost, outage = self._latest.get(member.id, (member, Outage()))
+        return replace(member, first_speed=lost.first_speed) if outage.is_recent(ticks) else member
+
+    def add(
+        self, lost: Sequence[Member], speeds: Mapping[str, float], ticks: int, *, had_worked: bool
+    ) -> None:
+        """`speeds` has those with which the workers that were serving are to return."""
+        self._latest = {name: own for name, own in self._latest.items() if own[1].is_recent(ticks)}
+        for member in lost:
+            speed = speeds.get(member.id, self.on_return(member, ticks).first_speed)
+            outage = self.of(member.id).again(ticks, had_worked=had_worked)
+            self._latest[member.id] = replace(member, first_speed=speed), outage
+        self._hold_together({member.machine for member in lost}, ticks, ticks)
+
+    def prolong(self, late: Set[str], ticks: int) -> None:
+        """Keeps out those of the held workers that are still much later than the others."""
+        if machines := {self._latest[name][0].machine for name in late if self.of(name).holds(ticks)}:
+            self._hold_together(machines, ticks + TIMEOUTS.suspect, ticks)
+
+    def _hold_together(self, machines: Set[str], least_tick: int, ticks: int) -> None:
+        held = [self._latest[name] for name in self.held(ticks)]
+        for machine in machines:
+            together = [(member, outage) for member, outage in held if member.machine == machine]
+            ends_at = max(least_tick, *(outage.ends_at for _, outage in together))
+            for member, outage in together:
+                self._latest[member.id] = member, outage._replace(prolonged_to=ends_at)
+
+
+def speeds_on_return(before: Placement, benched: Mapping[str, Reach]) -> dict[str, float]:
+    """A worker returns with the speed that it had, but with none if it is `benched` with a slow link.
+
+    That shows as long round trips, or as several workers that miss only some of the other machines. Probes
+    pass such a link once it is idle. So the workers come back without ranks, and test it before they get any.
+    """
+    machines = {member.id: member.machine for member in before.members}
+    counts = Counter(machines[name] for name in benched)
+    slow = {
+        own
+        for name, reach in benched.items()
+        for own in [machines[name]]
+        if reach.round_trip_ticks
+        or (counts[own] > 1 and any(machines.get(n, own) != own for n in reach.heard))
+    }
+    return {
+        name: NO_SPEED if name in benched and machines[name] in slow else speed
+        for name, speed in zip(machines, before.speeds, strict=False)
+    }

@@ -1,16 +1,17 @@
 """Who serves: a pure function of what the workers have measured, and of who holds last copies.
 
-Every worker that answers the scheduler serves, unless one of three rules benches it.
+Every worker that answers the scheduler serves, unless one of four rules benches it.
 
 `retiring`: it wants to leave, and the jobs do not need its memory, nor the second copies its place.
 `cut off`: it and a worker that goes on do not reach each other. `Standing` says which of the two goes on.
+`on a machine that is cut off`: the cut of another there lies in their link, and no copy or job needs it.
 `flapping`: it was lost only lately, and neither the second copies nor the jobs' memory need it.
 
 A benched worker keeps its copies until it has handed them over, so a wrong choice costs only time. Workers go
 on measuring a cut for as long as it lasts, so nobody is put to work just to see whether it has healed.
 """
 
-from collections import defaultdict
+from collections import Counter, defaultdict
 from collections.abc import Collection, Iterable, Mapping, Set
 from typing import NamedTuple, TypeAlias
 
@@ -44,6 +45,8 @@ class Standing(NamedTuple):
     last_copies: bool
     work_in_progress: bool
     machines_in_reach: int
+    link: tuple[int, int]
+    """The machines that all workers of its machine reach, and the shortness of their longest round trip."""
     steadiness: int
     seniority: int
 
@@ -76,6 +79,13 @@ def who_is_benched(
         bench({name: "retiring" for name, worker in left.items() if worker.is_leaving})
     if cuts := [cut for cut in cuts if cut[0] in left and cut[1] in left]:
         bench(_cut_off(left, cuts, last_copies, serving))
+        if not is_memory_short and (mates := _on_cut_machines(candidates, left, cuts, serving, ticks)):
+            others = left.keys() - {worker.member.id for worker in mates}
+            needed = _for_second_copies(left, mates).union(
+                *(pair for pair in last_copies if not pair & others)
+            )
+            names = (worker.member.id for worker in mates if worker.member.id not in needed)
+            bench(dict.fromkeys(names, "on a machine that is cut off"))
     if held := [left[name] for name in left.keys() - serving if left[name].outage.holds(ticks)]:
         promising = [worker.member for worker in held if worker.outage.false_starts < 2]
         needed = needed_for_copies(promising, last_copies, placement)
@@ -98,7 +108,12 @@ def _cut_off(
     for one, other in cuts:
         opponents[one].add(other)
         opponents[other].add(one)
-    standings = dict[str, Standing]()
+    standings, missed, round_trips = dict[str, Standing](), defaultdict[str, set[str]](set), Counter[str]()
+    for name, (member, _, reach, _) in workers.items():
+        missed[member.machine] |= {workers[other].member.machine for other in opponents[name]} - {
+            member.machine
+        }
+        round_trips[member.machine] = max(round_trips[member.machine], reach.round_trip_ticks)
     sole_holders = {name for pair in last_copies if len(pair) == 1 or not pair & serving for name in pair}
     seniority = {name: -place for place, name in enumerate(workers)}
     for side in _sides(workers, opponents):
@@ -107,11 +122,13 @@ def _cut_off(
         has_ranks = any(workers[name].reach.hears_ranks for name in side)
         beyond = {other for name in side for other in opponents[name]} - side
         for name in side:
+            machine = workers[name].member.machine
             standings[name] = Standing(
                 *(has_copies, machines, has_ranks, len(side)),
                 last_copies=name in sole_holders,
                 work_in_progress=name in serving,
                 machines_in_reach=-len({workers[other].member.machine for other in opponents[name]}),
+                link=(-len(missed[machine]), -round_trips[machine]),
                 steadiness=-workers[name].outage.hold_ticks,
                 seniority=seniority[name],
             )
@@ -125,6 +142,29 @@ def _cut_off(
         else:
             taken.add(name)
     return reasons
+
+
+def _on_cut_machines(
+    candidates: Mapping[str, Candidate],
+    left: Mapping[str, Candidate],
+    cuts: Collection[Pair],
+    serving: Set[str],
+    ticks: int,
+) -> list[Candidate]:
+    """Those that are `left` on a machine which loses a worker to a cut, where its link is to blame.
+
+    That shows as long round trips, or as a second loss. The others would follow one by one, an epoch each.
+    """
+    machines = {name: worker.member.machine for name, worker in candidates.items()}
+    losers = {name for cut in cuts if machines[cut[0]] != machines[cut[1]] for name in cut} - left.keys()
+    lately = {
+        name for name, own in candidates.items() if own.outage.hold_ticks and own.outage.is_recent(ticks)
+    }
+    counts = Counter(machines[name] for name in losers | lately)
+    blamed = {machine for machine, count in counts.items() if count > 1}
+    blamed |= {machines[name] for name, own in candidates.items() if own.reach.round_trip_ticks}
+    struck = {machines[name] for name in losers & serving} & blamed
+    return [worker for name, worker in left.items() if machines[name] in struck]
 
 
 def _sides(workers: Mapping[str, Candidate], opponents: Mapping[str, Set[str]]) -> Iterable[set[str]]:

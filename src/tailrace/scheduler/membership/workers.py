@@ -16,7 +16,7 @@ from tailrace.protocol.timeouts import EXCUSED_TICKS, PULSES_PER_TICK, ROUND_TRI
 from tailrace.protocol.wire.messages import Reach, Report
 from tailrace.scheduler.membership.damaged_paths import DamagedPaths
 from tailrace.scheduler.membership.detours import Detours
-from tailrace.scheduler.membership.outages import Outage
+from tailrace.scheduler.membership.outages import Outages, speeds_on_return
 from tailrace.scheduler.membership.serving import Candidate, Pair, who_is_benched
 
 NAMED = 3
@@ -41,8 +41,6 @@ class Worker:
     """For how many of the ticks since then it, or a peer that it misses, was too busy to end a silence."""
     answered_at: int = -FOREVER
     """The tick of its latest echo or report, or the first that its latest excuse stood for."""
-    drained_in: int = 0
-    """The latest epoch in which it was on the bench, and had handed everything over."""
 
 
 class Membership:
@@ -59,14 +57,15 @@ class Membership:
         self.crowded: list[Member] = []
         """The workers that would serve alone, were they not short of memory for the jobs. Else empty."""
         self.evictions = self.installed_at = 0
-        self.detours = Detours()
+        self.detours, self.outages = Detours(), Outages()
         self.news: list[str] = []
         """Decisions in words, for the shell to log and clear."""
         self._by_id: dict[str, Worker] = {}
         self._sorted_ids: list[str] = []
         self._troubled: dict[str, Worker] = {}
         """Those that report a silence or a delay. A tick looks at no others, and so costs little."""
-        self._outages: dict[str, Outage] = {}
+        self._overdue: set[Pair] = set()
+        """The cuts that have ended the epoch."""
         self._damaged_paths = DamagedPaths()
 
     @property
@@ -192,15 +191,24 @@ class Membership:
             return []
         serving = {member.id: member for member in placement.members}
         cuts = (cut for cut in self.cuts(placement, ticks, TIMEOUTS.suspect) if serving.keys() >= set(cut))
-        return [serving[name] for name in set[str]().union(*cuts)]
+        self._overdue = set(cuts)
+        return [serving[name] for name in set[str]().union(*self._overdue)]
+
+    def _cuts_at_slow_link(self, placement: Placement) -> set[Pair]:
+        """The cuts that ended the epoch, if they lie at the one machine of several with long round trips.
+
+        Such silences come and go, so the reports may lack them, and the next would end another epoch.
+        """
+        machines = {member.id: member.machine for member in placement.members}
+        slow = {worker.member.machine for worker in self._troubled.values() if worker.reach.round_trip_ticks}
+        is_alone = len(slow) == 1 and len(set(machines.values())) > 2
+        return {cut for cut in self._overdue if is_alone and not slow.isdisjoint(map(machines.get, cut))}
 
     def would_change(self, placement: Placement, holders: Collection[Pair], ticks: int) -> bool:
-        """Whether a new epoch would take a worker off the bench, or put another there in its place."""
-        placed = {member.id for member in placement.members + placement.benched}
-        benched = self.benched(
-            placed, self.cuts(placement, ticks, TIMEOUTS.suspect), holders, placement, ticks
-        )
-        return benched.keys() != {member.id for member in placement.benched} - self.departed
+        """Whether other workers would serve in a new epoch."""
+        cuts = self.cuts(placement, ticks, TIMEOUTS.suspect)
+        benched = self.benched(self._by_id, cuts, holders, placement, ticks)
+        return self._by_id.keys() - benched.keys() != {member.id for member in placement.members}
 
     def benched(
         self,
@@ -210,13 +218,12 @@ class Membership:
         placement: Placement,
         ticks: int,
     ) -> dict[str, str]:
-        is_any_held = any(name in among and outage.holds(ticks) for name, outage in self._outages.items())
+        is_any_held = not self.outages.held(ticks).isdisjoint(among)
         is_any_cut = any(one in among and other in among for one, other in cuts)
         if not (is_any_cut or is_any_held or any(worker.leaving for worker in self.workers.values())):
             return {}  # No rule can apply, and thousands of workers take their time.
-        no_outage = Outage()
         candidates = {
-            name: Candidate(worker.member, worker.leaving, worker.reach, self._outages.get(name, no_outage))
+            name: Candidate(worker.member, worker.leaving, worker.reach, self.outages.of(name))
             for name, worker in self._by_id.items()
             if name in among
         }
@@ -248,6 +255,7 @@ class Membership:
         for worker in here.values():
             self._note_damage(worker, ticks)
         cuts, self.crowded = self.cuts(before, ticks, TIMEOUTS.uneasy), []
+        cuts |= self._cuts_at_slow_link(before)
         benched = self.benched(here, cuts, holders, before, ticks)
         if benched and not has_room(rest := [here[name].member for name in here if name not in benched]):
             self.crowded = rest
@@ -259,10 +267,13 @@ class Membership:
                 self.news.append(f"worker {member.name} no longer serves, because it is {reason}")
                 lost |= {member.id} if reason != "retiring" else set()
         self.evictions += len(lost)
-        self._outages = {name: outage for name, outage in self._outages.items() if outage.is_recent(ticks)}
+        speeds = speeds_on_return(before, {name: here[name].reach for name in lost & here.keys()})
+        lost |= self._by_id.keys() - here.keys()  # A seal waits for one that comes back and is late again.
         # Either end may have broken a link. If one does so again and again, it becomes the less steady.
-        for name in lost.union(*(link for link in self.broken if here.keys() >= set(link))):
-            self._outages[name] = self._outages.get(name, Outage()).again(ticks, had_worked=has_worked)
+        lost = lost.union(*(link for link in self.broken if here.keys() >= set(link)))
+        known = {own.id: own for own in before.members} | {n: own.member for n, own in self._by_id.items()}
+        self.outages.add([known[name] for name in sorted(lost)], speeds, ticks, had_worked=has_worked)
         self.broken.clear()
+        self._overdue.clear()
         self.departed.clear()
         return [here[name] for name in here if name not in benched], [here[name] for name in sorted(benched)]

@@ -275,7 +275,7 @@ def _spread(
         groups = [member.machine for member in members]
     chosen = standbys([old_standbys.get(worker) for worker in range(len(members))], groups, able)
     known = dict(zip(moved, before.speeds, strict=False))
-    speeds = [known.get(worker, 1.0) for worker in range(len(members))]
+    speeds = [known.get(worker, member.first_speed) for worker, member in enumerate(members)]
     fastest = max(speeds)
     speeds = [speed / fastest for speed in speeds]
     weights = list(map(min, weights, speeds))
