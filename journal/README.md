@@ -59,6 +59,7 @@ Each bug has [an entry of its own](bugs/INDEX.md), and designs that lost lie bes
 | [the-tail.md](the-tail.md) | Would a flood carry more if fast machines ran further ahead, and which control of the links carries most between machines? |
 | [full-links.md](full-links.md) | How do small messages and commits get past bulk data on a full link? |
 | [full-width.md](full-width.md) | What do mild faults cost with 4,096 ranks and 256 workers? |
+| [batches.md](batches.md) | When is a batch of joining or retiring workers complete, and how does a machine go and return as a whole? |
 | [lost-packets.md](lost-packets.md) | The cost of a lost packet |
 | [cheap-tags.md](cheap-tags.md) | Where does a tag go, and whose AES-GCM do native threads call? |
 | [short-digests.md](short-digests.md) | How cheap can a tag be without AVX-512, and what is the floor of receiving? |

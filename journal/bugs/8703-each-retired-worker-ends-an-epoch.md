@@ -13,11 +13,12 @@ The scheduler sealed whenever a worker's link closed, even if that worker had ha
 ## Fix
 
 A drained worker's leaving ends no epoch while another on the bench is still retiring. One epoch ends after the last.
+At the full width that left four epochs, since the signals come over a second or so. So leavers are now [taken in batches](../batches.md) too.
 
 ## Test
 
-`test_workers_that_retire_together_cost_two_epochs_however_far_apart_they_leave` in `tests/simulated/recovery/test_leaving.py`.
+`test_workers_that_retire_together_cost_two_epochs_however_far_apart_they_leave` in `tests/simulated/recovery/test_leaving.py`, and the rack that retires in `test_batches.py` beside it.
 
 ## Cost
 
-The status lists a worker that has left until the last of its group has.
+The status lists a worker that has left until the last of its group has. Under a running job, a handover begins 1.5 to 3 s later.

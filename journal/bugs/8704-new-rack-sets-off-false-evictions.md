@@ -1,6 +1,6 @@
 # 8704: Adding a rack of workers sets off false detours and evictions
 
-State: open. Harm: stops. Found by the tester of the limits, a model.
+State: fixed. Harm: stops. Found by the tester of the limits, a model.
 
 ## How it showed
 
@@ -8,12 +8,16 @@ State: open. Harm: stops. Found by the tester of the limits, a model.
 
 ## Cause
 
-The workers come over 3 or 4 s and are gathered for 0.2 s, so epochs follow each other directly. A rank's count of silent ticks runs on through all of them. It complains of a new primary that has yet to take up its ranks, and is barred from that whole machine. This is from reading.
+The workers came over 3 or 4 s and were gathered for 0.2 s, so epochs followed each other directly. Ranks complained of a new primary that was still installing. It upheld the complaint, since none of them had delivered yet, and they were barred from its whole machine.
 
 ## Fix
 
-None was tried. No silence should count against a primary until its epoch has been in force for the timeout, and newcomers should be taken in no faster than epochs settle.
+Newcomers are [taken in batches](../batches.md), once the last epoch has settled. Early in an epoch, a primary upholds a complaint only if it has missed the ranks for the timeout too.
 
 ## Test
 
-None. Only separate machines have shown it. In the simulator, twelve workers that joined six took up to 12 epochs, and nobody was evicted. A delay of 80 ms did evict workers, but also without any newcomer, so that story shows something else.
+`tests/simulated/recovery/test_batches.py`. A rack that joins 192 workers cost five epochs and a false detour there, and now costs one.
+
+## Cost
+
+Under a running job, a new worker gets work 1.5 to 3 s later.

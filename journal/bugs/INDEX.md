@@ -2,7 +2,7 @@
 
 This page is generated. [The README](README.md) explains it.
 
-## Open: 47
+## Open: 46
 
 | Number | Bug | Harm |
 |---|---|---|
@@ -43,7 +43,6 @@ This page is generated. [The README](README.md) explains it.
 | [8504](8504-member-never-returns-to-a-restarted-pool.md) | A running member never returns to a pool that is started again | stops |
 | [8505](8505-cut-off-machine-is-given-members.md) | A pool's machine that is cut off, but reaches the folder, is given new members | stops |
 | [8519](8519-dead-member-holds-the-next-pools-place.md) | Members of a lost allocation hold the next pool's places for ever | stops |
-| [8704](8704-new-rack-sets-off-false-evictions.md) | Adding a rack of workers sets off false detours and evictions | stops |
 | [8856](8856-killed-member-looks-finished.md) | In a recorded scan, a killed member looks like one that finished | promise |
 | [8953](8953-sharded-jax-array-is-gathered.md) | A JAX array on several devices is gathered whole in every `put` | promise |
 | [8957](8957-fortran-component-is-copied-whole.md) | gfortran copies a component of an array of a derived type whole | stops |
@@ -113,7 +112,7 @@ This page is generated. [The README](README.md) explains it.
 | [9105](9105-rooms-for-particles-exceed-the-worker.md) | The third priority that reads particles is refused on any worker | stops |
 | [9401](9401-old-state-goes-on-on-a-single-block.md) | An earlier release's state behind values for each block goes on on a single block | wrong |
 
-## Fixed: 1364
+## Fixed: 1365
 
 | Number | Bug | Harm |
 |---|---|---|
@@ -1413,6 +1412,7 @@ This page is generated. [The README](README.md) explains it.
 | [8620](8620-a-late-watch-takes-an-earlier-legs-new-firing.md) | A late watch takes an earlier leg's new firing for history | untold |
 | [8702](8702-ninth-slow-worker-is-never-relieved.md) | Of ten slow workers, two are never relieved | stops |
 | [8703](8703-each-retired-worker-ends-an-epoch.md) | Each retired worker ends another epoch | stops |
+| [8704](8704-new-rack-sets-off-false-evictions.md) | Adding a rack of workers sets off false detours and evictions | stops |
 | [8801](8801-spectrum-doubles-its-last-frequency.md) | `spectrum` doubles its last frequency for some lengths | wrong |
 | [8802](8802-under-condas-python-notify-sends-nothing.md) | Under conda's Python, `--notify` sends nothing | untold |
 | [8803](8803-rank-may-not-run-generated-code.md) | A rank that may not run generated code never serves a mean | stops |
