@@ -68,7 +68,8 @@ We decided against four other rules.
 - **Benching a machine for as long as two of its workers are cut off** would keep six sound workers out for a firewall on two ports. They go only at the moment of a loss, and return when their hold ends.
 
 A worker that returns while it is held down used to end an epoch, only to be put on the bench. Now it waits, linked to the scheduler, until it may serve.
-That uncovered another mistake. A worker that stayed late had kept missing those seals, by luck. Now it was recalled, and lost again. So its hold goes on for as long as it says that it is much later than the others.
+That uncovered another mistake. A worker that stayed late had kept missing those seals, by luck. Now it was recalled, and lost again. So a hold leaves out the ticks that the worker loses while it is much later than the others.
+Our first rule kept it out for as long as it lost any. That would have kept a worker that shares its core out for good.
 
 ## What it costs
 

@@ -285,10 +285,10 @@ class Scheduler(Machine):
 
     def _hear_excuses(self) -> None:
         """No timeout runs against a worker in the ticks that it is too busy to run."""
-        members, late = self.placement.members, self.excuses.keys()
+        members, late = self.placement.members, self.excuses
         is_repairing = not (isinstance(self.phase, Running) and self.registry.admission.run_state.complete)
         excuses = self.excuses = self._lateness.sift(self.excuses, members, is_repairing=is_repairing)
-        self.membership.outages.prolong(late - excuses.keys(), self.ticks)
+        self.membership.outages.put_off({n: late[n] for n in late.keys() - excuses.keys()}, self.ticks)
         if not excuses:
             return
         self.membership.excuse(excuses, self.ticks)

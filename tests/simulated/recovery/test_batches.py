@@ -117,7 +117,7 @@ def test_a_worker_that_stays_late_ends_one_epoch_and_returns_once_it_keeps_time(
     epochs = story.scheduler.epochs
     keep_busy(story, on_machine(story, "machine1"), 1.9, 20)
     assert story.scheduler.epochs == epochs + 1
-    assert story.world.run(3, story.cluster.is_repaired)
+    assert story.world.run(4, story.cluster.is_repaired)
     assert story.finish() == []
 
 

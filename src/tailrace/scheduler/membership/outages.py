@@ -5,7 +5,7 @@ starts the work in progress again. The waits have no upper limit, so that a step
 """
 
 from collections import Counter
-from collections.abc import Mapping, Sequence, Set
+from collections.abc import Mapping, Sequence
 from typing import NamedTuple
 
 from msgspec.structs import replace
@@ -22,12 +22,10 @@ class Outage(NamedTuple):
     hold_ticks: int = 0
     false_starts: int = 0
     """How many times in a row it was lost before all copies had reached their places."""
-    prolonged_to: int = 0
-    """The tick before which the hold does not end, whatever its own length."""
 
     @property
     def ends_at(self) -> int:
-        return max(self.began_at + self.hold_ticks, self.prolonged_to)
+        return self.began_at + self.hold_ticks
 
     def holds(self, ticks: int) -> bool:
         return ticks < self.ends_at
@@ -66,20 +64,21 @@ class Outages:
             speed = speeds.get(member.id, self.on_return(member, ticks).first_speed)
             outage = self.of(member.id).again(ticks, had_worked=had_worked)
             self._latest[member.id] = replace(member, first_speed=speed), outage
-        self._hold_together({member.machine for member in lost}, ticks, ticks)
-
-    def prolong(self, late: Set[str], ticks: int) -> None:
-        """Keeps out those of the held workers that are still much later than the others."""
-        if machines := {self._latest[name][0].machine for name in late if self.of(name).holds(ticks)}:
-            self._hold_together(machines, ticks + TIMEOUTS.suspect, ticks)
-
-    def _hold_together(self, machines: Set[str], least_tick: int, ticks: int) -> None:
-        held = [self._latest[name] for name in self.held(ticks)]
-        for machine in machines:
-            together = [(member, outage) for member, outage in held if member.machine == machine]
-            ends_at = max(least_tick, *(outage.ends_at for _, outage in together))
+        for machine in {member.machine for member in lost}:
+            together = self._held_on(machine, ticks)
+            ends_at = max(outage.ends_at for _, outage in together)
             for member, outage in together:
-                self._latest[member.id] = member, outage._replace(prolonged_to=ends_at)
+                self._latest[member.id] = member, outage._replace(hold_ticks=ends_at - outage.began_at)
+
+    def put_off(self, lost_ticks: Mapping[str, int], ticks: int) -> None:
+        """A hold does not run in the ticks that its worker loses while it is much later than the others."""
+        held = sorted((name for name in lost_ticks if self.of(name).holds(ticks)), key=lost_ticks.__getitem__)
+        for machine, most_ticks in {self._latest[name][0].machine: lost_ticks[name] for name in held}.items():
+            for member, outage in self._held_on(machine, ticks):
+                self._latest[member.id] = member, outage._replace(began_at=outage.began_at + most_ticks)
+
+    def _held_on(self, machine: str, ticks: int) -> list[tuple[Member, Outage]]:
+        return [own for own in self._latest.values() if own[0].machine == machine and own[1].holds(ticks)]
 
 
 def speeds_on_return(before: Placement, benched: Mapping[str, Reach]) -> dict[str, float]:
