@@ -142,7 +142,9 @@ def _why_wait(registry: JobRegistry, placement: Placement, job: FromWorker) -> s
     if version.recorded and version.is_kept and not leg.is_later and histories.lacks_place(version):
         return "its recorder has yet to save the states whose places it needs"
     serving = registry.table.record(version.name).serving
-    if serving and serving.id != version.id and serving.goes_on_in(leg) and is_on_its_way(registry, serving):
+    # A version that has joined the run owes none of its steps, so it cannot stand in for one that does.
+    goes_first = serving and (serving.goes_on_in(leg) or version.joined == leg != serving.joined)
+    if serving and goes_first and serving.id != version.id and is_on_its_way(registry, serving):
         return "the version that it is to take over from has yet to start in this leg"
     could_oust = _could_oust(registry, placement, job)
     return "it could take the place of a job that goes before it" if could_oust else ""
