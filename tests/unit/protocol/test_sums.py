@@ -17,10 +17,14 @@ from tailrace.graph import Contract, compile_job, source
 from tailrace.graph.compile.traffic import TileTraffic, readers_of
 from tailrace.protocol.arrays.assembly import assemble
 from tailrace.protocol.control.jobs import Reads, Timestamp
+from tailrace.protocol.control.placement import JobEntry, Member, Pipeline, Placement, Watermark
+from tailrace.protocol.control.run_state import Cursor, Offer, RunState, Schedule
 from tailrace.protocol.state.legs import NO_LEG
 from tailrace.protocol.wire import documents, pushdown, sum_costs, tasks
 from tailrace.protocol.wire.tiles import Clause
+from tailrace.scheduler.flow.ledger import Ledger
 from tailrace.scheduler.jobs.validation import open_job
+from tailrace.scheduler.placement import assignment, memory_plan
 from tailrace.scheduler.placement.demand import Claim, Demand
 from tailrace.simd import _native
 from tests.unit.harness import STATIC_STEP, _Run
@@ -447,3 +451,54 @@ def test_a_step_sends_narrowed_elements_if_their_copy_for_a_sum_would_not_fit_in
     contract = large.contract(specs)
     alone = contract.cut_for({0})
     assert alone.size_bytes + alone.aside_bytes <= contract.largest.size_bytes == 4 * np.prod(BLOCK)
+
+
+def narrow_sum_and_elements(plasma):
+    narrow = plasma.arrays["f"].astype("float32")
+    return compile_job("", {"sum": narrow.sum(axis=VELOCITY), "elements": narrow + 0}, None).analyses
+
+
+def test_a_step_that_was_promised_as_a_sum_stays_one_when_another_job_asks_for_the_elements(large):
+    """The workers have room only for the sum. The copy that it is made from still counts on the rank."""
+    clauses, step_bytes = large.contract(narrow_sum_and_elements(large)).clauses, 8 * np.prod(BLOCK)
+    buffers = Buffers(large.declared[0], int(3.5 * step_bytes), Handoff(0))
+
+    def reserve(step, readers):
+        while buffers.renew(0, Promise(0)) is None or not buffers.reserve(step, frozenset(readers)):
+            task, buffers.deferred_task = buffers.deferred_task, None
+            task()
+
+    buffers.clauses = clauses[:1]
+    for step in 0, 1:
+        reserve(step, {0})
+    buffers.clauses = clauses
+    reserve(2, {0, 1})
+    assert [held.cut.has_sums for held in buffers.reserved.values()] == [True, True, False]
+    assert buffers.slots == 4
+    reserve(0, {0, 1})
+    buffers.release(1)
+    assert buffers.slots == 7
+
+
+def test_the_books_price_an_open_offer_of_a_sum_as_elements_once_another_job_asks_for_those(large):
+    """A rank that has yet to vote for it may have no room to make the sum."""
+    run, specs = (
+        documents.Run(NO_LEG, large.layouts, [""] * 2, [None] * 2, 10.0),
+        narrow_sum_and_elements(large),
+    )
+    placement, ledger = Placement(), Ledger()
+    members = [Member(name, "", name, 0, 1 << 32) for name in "ab"]
+    cursor = Cursor(0, Watermark(), leased=[0])
+    run_state = RunState(
+        Schedule(offers=[Offer(1, 1, (0,), 0)], admitted=[0], leased=[0]), cursors={0: cursor}
+    )
+    for count in 1, 2:
+        claims = [Claim(n, 0, spec, n, str(n)) for n, spec in enumerate(specs[:count])]
+        jobs = [
+            JobEntry(n, str(n), NO_LEG, "running", 0, 0, [Pipeline(n, "", specs[n].steps, 0)], 0, n)
+            for n in range(count)
+        ]
+        placement = assignment.arrange(placement, members, demand := Demand(run, claims), {})
+        ledger.adopt(memory_plan.plan(placement, demand).reservations, jobs, set(), run_state)
+    sum_bytes = Demand(run, claims[:1]).whole[0]
+    assert ledger.backlog(run_state)[0][0] == sum_bytes + 4 * np.prod(BLOCK)

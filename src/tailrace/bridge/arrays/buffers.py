@@ -169,6 +169,8 @@ class Buffers:
         """The latest that has been worked out, perhaps by another thread."""
         self._outdated: list[int] = []
         """The steps whose reservations were made under an earlier contract."""
+        self._kept: dict[int, Cut] = {}
+        """By step: the cuts of an earlier contract that stay, since the present one would send more."""
 
     @property
     def is_current(self) -> bool:
@@ -184,6 +186,9 @@ class Buffers:
             if particles.higher_bytes:  # `put` leaves out the lower priority's particles that lack room.
                 least = min(LEAST_SLOTS, buffer_slots(field_bytes + particles.higher_bytes, budget_bytes))
             budget_bytes -= max(0, particles.burst_bytes - particles.pool.size_bytes)
+            for step, cut in self._kept.items():
+                if (held := self.reserved.get(step)) and held.cut is cut:
+                    budget_bytes -= max(0, cut.bulk_bytes + cut.summands.nbytes - field_bytes)
         return max(1, least, buffer_slots(field_bytes + particles.pool.size_bytes, budget_bytes))
 
     @property
@@ -290,7 +295,7 @@ class Buffers:
         if self.is_current or self._next_contract.clauses is not self.clauses:
             return
         self.contract = self._next_contract
-        self._outdated = list(self.reserved)
+        self._outdated, self._kept = list(self.reserved), {}
         largest, self.particles.higher_bytes = self.contract.largest, 0
         if not largest.particles:
             self.particles.forget_steps()
@@ -318,12 +323,21 @@ class Buffers:
             step
             for step in self._outdated
             if (held := self.reserved.get(step))
+            and not self._keeps_cut(step, held)
             and not self.reserve(step, held.readers, promise if step == position else None)
         ]
         if self._outdated and (self._outdated != [position] or self.deferred_task):
             return None
         is_bound = position in self.reserved and not promise.allows(self.contract.largest)
         return position + 1 if is_bound or self._outdated else position
+
+    def _keeps_cut(self, step: int, held: Reservation) -> bool:
+        """A new job may leave no room to make a sum, but the workers have room only for what was promised."""
+        cut = self.contract.known(held.readers, self.lent)
+        is_larger = cut is not None and held.cut.has_sums and cut.bulk_bytes > held.cut.bulk_bytes
+        if is_larger and held.readers <= {clause.pipeline for clause in self.clauses}:
+            self._kept[step] = held.cut
+        return step in self._kept
 
     def stock(self, unheard_steps: int = 1) -> None:
         """Gives the near steps their buffers. It also allocates those that every run needs, ahead of time.

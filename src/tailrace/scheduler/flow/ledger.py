@@ -67,6 +67,8 @@ class Ledger:
                 for step, pipelines in holders.items()
                 for old in [self._demand_of(step, pipelines)]
                 if not (isinstance(old, Demand) and old.pipelines == plan.demand.pipelines)
+                # A rank keeps the sums that it has voted for, but may have no room to make further ones.
+                if step in run_state.schedule.leased or not plan.demand.sends_more(old, pipelines)
             }
         self.waiting = {job for job in newcomers if job in self.waiting or job not in self._jobs}
         self._plan, self._jobs = plan, {job.id: job for job in jobs}

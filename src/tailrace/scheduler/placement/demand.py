@@ -143,6 +143,12 @@ class Demand(Tiling):
         higher = (self._read[claim.pipeline] for claim in self.claims if claim.priority >= priority)
         return np.minimum(self.piece, sum(higher))
 
+    def sends_more(self, earlier: Tiling, pipelines: Iterable[int]) -> bool:
+        """Whether further pipelines have made some rank send one of these more, as elements for a sum."""
+        if not (isinstance(earlier, Demand) and earlier.pipelines < self.pipelines):
+            return False
+        return any((self._read[pipeline] > earlier._read[pipeline]).any() for pipeline in pipelines)
+
     def keeping(self, by_jobs: Sequence[tuple[int, Bytes]], by_recipes: Mapping[str, Bytes] = {}) -> Self:
         """The same, with more in `kept_by_jobs` and `kept_by_recipes`."""
         other = copy(self)
