@@ -112,7 +112,7 @@ This page is generated. [The README](README.md) explains it.
 | [9105](9105-rooms-for-particles-exceed-the-worker.md) | The third priority that reads particles is refused on any worker | stops |
 | [9401](9401-old-state-goes-on-on-a-single-block.md) | An earlier release's state behind values for each block goes on on a single block | wrong |
 
-## Fixed: 1365
+## Fixed: 1368
 
 | Number | Bug | Harm |
 |---|---|---|
@@ -1481,3 +1481,6 @@ This page is generated. [The README](README.md) explains it.
 | [9961](9961-a-stale-vacancy-replaces-a-sound-scheduler.md) | A stand-in replaces a sound scheduler as its worker returns from a cut | promise |
 | [9965](9965-a-sound-state-starts-afresh-for-an-undivided-axis.md) | A sound state starts afresh for an axis that no run divides | lost |
 | [10350](10350-a-lower-jobs-hang-takes-a-higher-ones-room.md) | A lower job's hang moves ranks to where a higher job's particles have no room | promise |
+| [10400](10400-a-replacement-ousts-a-job-that-has-yet-to-start.md) | A replacement ousts a job that has yet to start in its run | promise |
+| [10401](10401-promised-sums-turn-into-elements.md) | Steps that were promised as sums are sent as elements | promise |
+| [10402](10402-the-generator-forbids-a-streams-documented-end.md) | The generator forbids a stream's end behind a long cut | test |
