@@ -53,7 +53,7 @@ This page is generated. [The README](README.md) explains it.
 | [10051](10051-notify-is-silent-about-results-that-it-missed.md) | `--notify` is silent about results that it has missed | untold |
 | [10102](10102-a-pool-starts-a-worker-after-sigterm.md) | At a time limit a pool starts workers after its SIGTERM | lost |
 
-## Partly fixed: 54
+## Partly fixed: 53
 
 | Number | Bug | Harm |
 |---|---|---|
@@ -103,7 +103,6 @@ This page is generated. [The README](README.md) explains it.
 | [8609](8609-engine-units-of-one-rank.md) | An array whose `units` only rank 0 defines is not served | stops |
 | [8610](8610-engine-interleaves-two-unnamed-outputs.md) | Two IOs with one address are interleaved into one run | wrong |
 | [8611](8611-engine-ignores-a-new-first-step.md) | `FirstStep` is ignored for a process' second run | wrong |
-| [8612](8612-stop-never-reaches-a-code-that-reopens.md) | `StopSignal` never reaches a code that reopens its output | lost |
 | [8613](8613-replay-refuses-a-constant-of-bytes.md) | One constant record of `int8` makes `replay` refuse a whole series | stops |
 | [8619](8619-replay-takes-a-missing-source-for-zeros.md) | `replay` plays zeros for a missing source of an HDF5 virtual dataset | wrong |
 | [8701](8701-slow-link-evicts-living-workers.md) | One slow link evicts living workers, and silences the top alert | stops |
@@ -1404,6 +1403,7 @@ This page is generated. [The README](README.md) explains it.
 | [8605](8605-engine-lends-a-static-array-to-another-file.md) | A second case gets the first one's static array, although it goes to another file | wrong |
 | [8607](8607-engine-stalls-for-a-slow-analysis.md) | A slow analysis stalls the simulation at a pause in its outputs | promise |
 | [8608](8608-engine-dies-of-a-struct.md) | A struct variable kills the simulation | stops |
+| [8612](8612-stop-never-reaches-a-code-that-reopens.md) | `StopSignal` never reaches a code that reopens its output | lost |
 | [8614](8614-engine-error-holds-the-simulation.md) | After an error the engine holds the simulation for 30 s | promise |
 | [8615](8615-one-result-that-cannot-be-unpickled-ends-all-notices.md) | One result that cannot be unpickled ends all notices | untold |
 | [8616](8616-engine-ranks-forms-no-run.md) | `Ranks`, used as the manual says, forms no run | stops |

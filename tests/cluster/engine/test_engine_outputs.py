@@ -1,6 +1,7 @@
 """Steps and arrays belong to the output that wrote them, however a program opens and closes its files."""
 
 import time
+from concurrent.futures import ThreadPoolExecutor
 
 import pytest
 
@@ -175,23 +176,33 @@ print(rank, len(signals))
     assert sorted(ended.stdout.splitlines()) == ["0 1", "1 0"], ended.stderr
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="bug 8612")
-def test_a_stop_that_comes_after_the_next_run_has_begun_reaches_the_program(launch, client, tmp_path):
-    program = """
+@pytest.mark.parametrize(("first_step", "signals"), [(None, "1"), (1, "0")], ids=["going on", "rollback"])
+def test_a_stop_that_comes_after_the_next_run_has_begun_reaches_the_program(
+    first_step, signals, launch, client, tmp_path
+):
+    """The second run's steps fail, so the latest value is the first run's. A rollback leaves that behind."""
+    program = f"""
 import signal
 signals = []
 signal.signal(signal.SIGUSR1, lambda *_: signals.append(1))
 with adios2.Stream(io, "unused", "a") as stream:
     write(stream, 0), write(stream, 1)
+io.set_parameter("FirstWait", "0")
+if {first_step}:
+    io.set_parameter("FirstStep", "{first_step}")
 with adios2.Stream(io, "unused", "a") as stream:
-    write(stream, 0)
+    write(stream, -1)
     open("reopened", "w").close()
-    for step in range(100):
-        write(stream, 0)
-print(len(signals))
+    while not os.path.exists("analysed") or (rank == 0 and len(signals) < {signals}):
+        time.sleep(0.01)
+    for step in range(20):
+        write(stream, -1)
+        time.sleep(0.01)
+print(rank, len(signals))
 """
 
     def late(u):
+        assert u.max() >= 0
         while u.max() and not (tmp_path / "reopened").exists():
             time.sleep(0.01)
         return u.max()
@@ -199,10 +210,15 @@ print(len(signals))
     def recipe(arrays):
         return {"stop": tailrace.steer("stop", arrays["u"].apply(late, shape=(), dtype=float))}
 
-    with submitted(client, recipe, "late-stop"):
-        ended = launch(WRITE + program, 2, StopSignal="USR1", FirstWait=0)
-    ended.check_returncode()
-    assert "1" in ended.stdout.split()
+    def await_the_stop(job):
+        assert any(result.value for result in job.results("stop", timeout=PATIENCE_S))
+        (tmp_path / "analysed").touch()
+
+    with submitted(client, recipe, f"late-stop-{signals}") as job, ThreadPoolExecutor() as pool:
+        waiting = pool.submit(await_the_stop, job)
+        ended = launch(WRITE + program, 2, StopSignal="USR1")
+        waiting.result()
+    assert sorted(ended.stdout.splitlines()) == [f"0 {signals}", "1 0"], ended.stderr
 
 
 @pytest.mark.xfail(strict=True, raises=AssertionError, reason="bug 8610")

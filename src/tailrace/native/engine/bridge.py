@@ -119,7 +119,7 @@ class EngineBridge(Bridge):
         with self._lock:
             return is_analysed()
 
-    def wait_for_commits(self) -> None:
+    def wait_for_commits(self, timeout_s: float | None) -> None:
         """Waits until the steps that this rank has put are committed, which takes the slower ranks too."""
 
         def is_committed() -> bool:
@@ -130,4 +130,4 @@ class EngineBridge(Bridge):
             unsettled = {*schedule.uncommitted, *(offer.step for offer in schedule.offers)}
             return all(step >= self.position for step in unsettled.difference(schedule.stalled))
 
-        self._shell.wait(is_committed, TIMEOUTS.abandon * TICK_S)
+        self._shell.wait(is_committed, timeout_s)

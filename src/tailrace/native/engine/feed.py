@@ -34,6 +34,7 @@ class Feed:
         number: int,
         is_flowing: bool,
         left_over: Mapping[str, AdiosVariable],
+        listener: str,
         report: Callable[[str], None],
     ) -> None:
         self.is_flowing = is_flowing
@@ -82,6 +83,7 @@ class Feed:
             **self._terms_of_leg(),
             "left_over": old_names,
             "steering": (STOP,) if settings.stop_signal else (),
+            "listener": listener,
         }
         self.bridge = EngineBridge(
             settings.address,

@@ -1,6 +1,7 @@
 """All that a process writes to one cluster, through any number of files and runs."""
 
 import os
+import secrets
 from collections.abc import Callable
 from typing import NamedTuple
 
@@ -37,6 +38,8 @@ class OutputSeries:
         """The step at which its last run has ended, if the next goes on from there."""
         self._has_stopped = False
         """Whether a run that the next goes on from has sent `StopSignal`."""
+        self._listener = ""
+        """As in `Join`. Runs that go on from each other have the same."""
         self._ending: tuple[Feed, endings.BackgroundEnding] | None = None
         """Its last run, if that ends in the background."""
         self._was_flowing = True
@@ -92,13 +95,13 @@ class OutputSeries:
         """If it raises, the run is still open, and the caller must `fail` it."""
         if self.feed and not failure:
             self.feed.put_held()
-        # The value of `stop` for the last steps is still to come, and only this run's rank 0 will hear it.
+        # The value of `stop` for the last steps is still to come, and the next run may be long in coming.
         listens = bool(self.feed and self.feed.awaits_stop and not (failure or is_exiting))
         if self.feed and listens:
             self.feed.bridge.hand_over()
         self._close(failure, in_background=listens)
         if is_exiting:
-            self._finish_ending(0)
+            self._finish_ending()
 
     def _take_plain(self, output: AdiosStep, source: StepSource, is_begun: bool, is_blank: bool) -> bool:
         """A blank file is no step for a rank that has fields, nor in a program that begins its steps.
@@ -135,9 +138,11 @@ class OutputSeries:
         step.unsure_files = self._unsure_files if self.settings.ranks > 1 else 0
         if self.feed is None:
             number = self.settings.first_number(step.iteration, self._next_number)
-            self._finish_ending(self.settings.first_wait if self._was_flowing else 0)
-            self._has_stopped &= self._next_number is not None
-            self.feed = Feed(self.settings, step, number, self._was_flowing, self._left_over, self._report)
+            self._finish_ending()
+            if self._next_number is None:
+                self._has_stopped, self._listener = False, secrets.token_hex(8)
+            earlier = self._was_flowing, self._left_over, self._listener
+            self.feed = Feed(self.settings, step, number, *earlier, self._report)
             if not self._has_stopped:
                 self.feed.heed_stop()
             # In a Python program the bridge closes as Python ends. A later handler runs before that.
@@ -164,8 +169,8 @@ class OutputSeries:
             endings.close(feed.bridge, failure, self._report)
             self._has_stopped |= feed.has_stopped
 
-    def _finish_ending(self, timeout_s: float) -> None:
+    def _finish_ending(self) -> None:
         if self._ending:
             (feed, ending), self._ending = self._ending, None
-            ending.finish(timeout_s)
+            ending.finish()
             self._has_stopped |= feed.has_stopped

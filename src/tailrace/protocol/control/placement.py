@@ -428,10 +428,6 @@ class Placement(Struct, frozen=True):
     def job_with(self, pipeline: Pipeline) -> JobEntry:
         return next(job for job in self.jobs if 0 <= pipeline.id - job.id < len(job.pipelines))
 
-    def is_of_present_run(self, pipeline: Pipeline) -> bool:
-        """Whether it serves this run, be that in an earlier leg."""
-        return not pipeline.draining or self.job_with(pipeline).run.is_same_run(self.run)
-
     def pipelines(self) -> dict[int, Pipeline]:
         return {pipeline.id: pipeline for job in self.jobs for pipeline in job.pipelines}
 

@@ -78,6 +78,8 @@ class Run(Struct, frozen=True):
     """By array: why it is not served. It may lack a layout too. None if any such fault stops the ranks."""
     steering: tuple[str, ...] | None = None
     """As in `Join`."""
+    listener: str = ""
+    """As in `Join`."""
     accepted_before: int = 0
     """For a sequel: how many of its steps the runs before it have accepted. It passes those over."""
     is_paced: bool = False
@@ -96,6 +98,10 @@ class Run(Struct, frozen=True):
     def launch(self) -> str:
         """The part of rank 0's name that it keeps from run to run. Users know it as `Bridge.id`."""
         return self.instances[0][:16]
+
+    def is_steered_by(self, earlier: "Run") -> bool:
+        """Whether the steering values of that run or leg hold for this one, even those that come late."""
+        return self.id.is_same_run(earlier.id) or "" != self.listener == earlier.listener
 
     def why_no_array(self, name: str) -> str:
         if fault := (self.faults or {}).get(name):

@@ -171,7 +171,7 @@ class JobRegistry:
                 self.table.put(draining)
                 cursors |= its_cursors
         self.specs, self.sent_bytes = {}, {}
-        steered = run_state if run.earlier_legs else RunState()
+        steered = run_state if self.run and run.is_steered_by(self.run) else RunState()
         schedule = Schedule(reached=run.first_step, steering=steered.schedule.steering)
         self.run = run
         self.admission = Admission(

@@ -176,6 +176,7 @@ def make_run(ordered: list[Join]) -> Run | Wait:
         follows=ordered[0].follows,
         faults=None if faults is None else faults | faults_of(layouts),
         steering=ordered[0].steering,
+        listener=ordered[0].listener,
         accepted_before=ordered[0].accepted,
         is_paced=ordered[0].is_paced,
     )

@@ -82,8 +82,8 @@ class Coordinator:
         self._services, self._results, self._view = services, results, view
         self._pipeline, self._tree = analysis.pipeline, tree
         self._timestamps = services.timestamps.of(self._pipeline)
-        if not view.placement.is_of_present_run(self._pipeline):
-            self._steers = ""  # It must not steer a run that it has never seen.
+        if self._pipeline.draining and not (view.run and view.run.is_steered_by(view.run_of(self._pipeline))):
+            self._steers = ""  # It must not steer another start of the simulation.
         self._has_state = bool(analysis.spec.state_bytes)
         self._has_scans = bool(self._has_state and analysis.spec.states.slots)
         self._states, self._fixed_axes = analysis.spec.states, analysis.spec.fixed_axes

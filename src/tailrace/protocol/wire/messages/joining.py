@@ -67,6 +67,8 @@ class Join(Message):
     """Static arrays that the rank has kept from its last run. They count if no rank declares them anew."""
     steering: tuple[str, ...] | None = None
     """The only steering names that the simulation listens to. None stands for any."""
+    listener: str = ""
+    """Names a program that goes on through several runs, so that each is steered by the ones before it."""
     accepted: Annotated[int, Meta(ge=0)] = 0
     """How many of its steps have been accepted so far, by whichever cluster."""
     unsure_files: int = 0
