@@ -1,6 +1,6 @@
 # 8009: An analysis that stalls and catches up leaves a marked checkpoint unsaved
 
-State: partly fixed. Harm: lost. Found by the tester of memory, a model.
+State: fixed. Harm: lost. Found by the tester of memory, a model.
 
 ## How it showed
 
@@ -14,17 +14,29 @@ An analysis keeps its last two checkpoints. The scheduler pinned a save's one go
 
 The scheduler now says beforehand which checkpoints are wanted (`Cursor.wanted`): those that a save has found, and that the analysis has yet to reach. The coordinator keeps these in its watermark, however fast it passes them. They are let go when a save has ended with them.
 
-The memory plan does not have these states. So up to 16 are wanted as long as they take 4 MiB together, and otherwise one, as before. The others are passed over for a later whole checkpoint. So are those of a job that ends before the next save, and those that every analysis passes at once.
+They also outlast a job that ends before that save.
+
+The memory plan does not have these states. So an analysis keeps up to 32 as long as they take 8 MiB together, and otherwise two. Each save makes its latest checkpoint wanted whatever the room.
+An analysis that has no room for another waits for the save, as it does for the recording of its results.
+
+Checkpoints are still passed over if they come faster than the recorder saves, as the manual says, and if a save has not come after 20 s. A new scheduler does not know which were wanted.
 
 ## Test
 
-`test_an_analysis_that_catches_up_at_once_keeps_the_checkpoints_that_the_others_have_saved` in `tests/simulated/jobs/test_recorders.py`.
-Its case with no room and six whole checkpoints shows what is left, and is an expected failure.
+The four tests from `test_an_analysis_that_catches_up_at_once_keeps_the_checkpoints_that_the_others_have_saved` on, in `tests/simulated/jobs/test_recorders.py`.
+The expected failure demanded six states in the room for one, with no save until the analysis had passed them all. Its successor lets the recorder save meanwhile, and also demands that the room is kept.
 
 ## Cost
 
-While saves keep failing, an analysis that is behind may hold twice that many states.
+An analysis with a large state catches up by only about four checkpoints for each save. If the recorder is killed or its disk fails meanwhile, it stands still for up to 20 s, once, which can cost steps.
 
 ## What did not work
 
-Making the analysis wait for the save, as it does for its results, was rejected on paper. A slow disk or an absent recorder would then cost steps.
+Waiting for every checkpoint that a save has found was rejected on paper. With saves that are slower than checkpoints, an analysis that is always behind would be held to the disk's pace.
+Wanting only the latest of each save avoids that. In the simulator, an analysis with a large state was kept 20 steps behind for 200 steps, with a checkpoint every 0.8 s:
+
+| Pause between saves | Whole checkpoints before | After | Share of looks at which it waited | Skipped steps |
+|---|---|---|---|---|
+| 0.1 s | 23 of 50 | 27 of 50 | 4 of 22 | 0 |
+| 3 s | 10 of 54 | 10 of 54 | 0 | 0 |
+| 8 s | 4 of 61 | 4 of 61 | 0 | 0 |

@@ -53,7 +53,7 @@ This page is generated. [The README](README.md) explains it.
 | [10051](10051-notify-is-silent-about-results-that-it-missed.md) | `--notify` is silent about results that it has missed | untold |
 | [10102](10102-a-pool-starts-a-worker-after-sigterm.md) | At a time limit a pool starts workers after its SIGTERM | lost |
 
-## Partly fixed: 53
+## Partly fixed: 52
 
 | Number | Bug | Harm |
 |---|---|---|
@@ -87,7 +87,6 @@ This page is generated. [The README](README.md) explains it.
 | [6321](6321-simulations-inherit-one-launch.md) | Simulations that inherit one launcher's id are spliced | wrong |
 | [8002](8002-early-signal-to-the-recorder.md) | A recorder that gets SIGTERM before the workers leaves too early | lost |
 | [8003](8003-time-limit-loses-a-backlog.md) | At a time limit a backlog or a growing capture is lost | lost |
-| [8009](8009-a-stall-loses-checkpoints.md) | An analysis that stalls and catches up leaves a marked checkpoint unsaved | lost |
 | [8010](8010-a-restart-takes-a-state-that-only-looks-like-its-own.md) | A restart without `follows` takes a state that only looks like its own | wrong |
 | [8011](8011-a-state-of-blocks-mixes-two-decompositions.md) | A state behind values for each block mixes two decompositions | wrong |
 | [8013](8013-a-clock-goes-back-in-skipped-steps.md) | A clock that goes back only in steps that an average is not given | wrong |
@@ -1337,6 +1336,7 @@ This page is generated. [The README](README.md) explains it.
 | [8006](8006-a-forgotten-first-step-erases-the-state.md) | A forgotten `first_step` erases the last state of a chain | lost |
 | [8007](8007-rollbacks-use-up-the-places.md) | Rollbacks use up the places in memory | lost |
 | [8008](8008-unknown-parent-costs-the-state.md) | Naming a parent that the directory never saw costs the state | lost |
+| [8009](8009-a-stall-loses-checkpoints.md) | An analysis that stalls and catches up leaves a marked checkpoint unsaved | lost |
 | [8012](8012-values-of-blocks-stay-those-of-the-first-leg.md) | Values for each block stay those of the first leg, and nothing says so | wrong |
 | [8015](8015-a-table-raises-from-the-33rd-run.md) | A job's table raises from the 33rd run on | stops |
 | [8017](8017-what-an-import-read-changes-silently.md) | What an import has read changes silently | wrong |

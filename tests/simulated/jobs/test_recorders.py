@@ -10,8 +10,10 @@ from tailrace.client import saving
 from tailrace.client.feed import listings
 from tailrace.protocol.control import memory
 from tailrace.protocol.control.jobs import FOREVER
+from tailrace.protocol.state import snapshots
+from tailrace.protocol.timeouts import TIMEOUTS
 from tailrace.protocol.wire.campaign_messages import Follow, Pin, Recorded, Resume
-from tailrace.scheduler.jobs import pins, registry
+from tailrace.scheduler.jobs import registry
 from tests.simulated.campaign import LENGTH, Campaign, Edition, HeadReader, HelperProcess, Run, expected
 from tests.simulated.users import Operator
 
@@ -223,40 +225,82 @@ def test_rare_saves_get_whole_checkpoints_though_one_analysis_is_far_behind(tmp_
     assert not (cursor.held or cursor.wanted) and len(cursor.watermark.checkpoints) == 2
 
 
-@pytest.mark.parametrize(
-    ("room_bytes", "whole"),
-    [
-        (pins.WANTED_BYTES, 6),
-        (1, 1),
-        pytest.param(1, 6, marks=pytest.mark.xfail(strict=True, raises=AssertionError, reason="bug 8009")),
-    ],
-)
-def test_an_analysis_that_catches_up_at_once_keeps_the_checkpoints_that_the_others_have_saved(
-    tmp_path, monkeypatch, room_bytes, whole
-):
-    monkeypatch.setattr(pins, "WANTED_BYTES", room_bytes)
+MARKS = range(4, 25, 4)
+
+
+def saved_for_all_but_one(tmp_path, period_s=0.5):
+    """Six checkpoints are saved while one analysis hangs. Returns its cursor too, as a function."""
     campaign = Campaign(0)
     campaign.path, world, campaign.world.task_s = tmp_path, campaign.world, 0.001
     campaign.propose(Edition())
-    run = Run(world, "first", 0, 0.2, edges=[0, LENGTH], slots=64)
+    run = Run(world, "first", 0, period_s, edges=[0, LENGTH], slots=64)
     assert world.run(20, run.is_admitted)
     (job,), admission = campaign.placement.jobs, campaign.cluster.scheduler.machine.registry.admission
     tell(campaign, Operator(world, Follow(job.version, [job.version])))
-    slow, marks = job.by_name()["total"].id, range(4, 25, 4)
+    slow = job.by_name()["total"].id
     world.hung.add(slow)
     run.put()
-    for mark in marks:
+    for mark in MARKS:
         assert world.run(10, lambda mark=mark: run.position > mark + 1)
         campaign.save()
     assert not campaign.saved
+    confirm(campaign, job.pipelines)
+    return campaign, run, lambda: admission.run_state.cursors[slow]
+
+
+def test_an_analysis_that_catches_up_at_once_keeps_the_checkpoints_that_the_others_have_saved(tmp_path):
+    campaign, _, cursor = saved_for_all_but_one(tmp_path, period_s=0.2)
+    world = campaign.world
     world.hung.clear()
-    assert world.run(20, lambda: admission.run_state.cursors[slow].watermark.step > marks[-1] + 12)
-    tell(campaign, Operator(world, Pin(job.version)))  # This save fails.
+    assert world.run(20, lambda: cursor().watermark.step > MARKS[-1] + 12)
+    tell(campaign, Operator(world, Pin(max(campaign.editions))))  # This save fails.
     world.run(6)
     campaign.save()
-    assert campaign.saved.intersection(marks) == set(marks[:whole])
+    assert campaign.saved >= {*MARKS}
     world.run(1)
-    assert len(admission.run_state.cursors[slow].watermark.checkpoints) == 2
+    assert len(cursor().watermark.checkpoints) == 2
+
+
+def test_an_analysis_without_room_for_those_checkpoints_waits_for_their_save(tmp_path, monkeypatch):
+    monkeypatch.setattr(snapshots, "WANTED_BYTES", 1)
+    campaign, run, cursor = saved_for_all_but_one(tmp_path)
+    campaign.world.hung.clear()
+    for _ in range(4):
+        campaign.world.run(1)
+        assert len(cursor().watermark.checkpoints) <= 2 + 2
+        campaign.save()
+    assert campaign.saved >= {*MARKS}
+    assert all(receipt.status != "skipped" for (receipt,) in run.receipts.values())
+
+
+@pytest.mark.parametrize("recorder", ["is silent", "fails to save"])
+def test_an_analysis_gives_those_checkpoints_up_before_it_is_suspended(tmp_path, monkeypatch, recorder):
+    monkeypatch.setattr(snapshots, "WANTED_BYTES", 1)
+    campaign, run, cursor = saved_for_all_but_one(tmp_path)
+    world, (job,) = campaign.world, campaign.placement.jobs
+    world.hung.clear()
+    for _ in range(TIMEOUTS.stuck // 10 + 4):
+        assert not world.run(1, lambda: cursor().suspended or len(cursor().watermark.checkpoints) > 2 + 2)
+        if recorder == "fails to save":
+            confirm(campaign, job.pipelines)
+            tell(campaign, Operator(world, Pin(job.version)))
+    assert cursor().watermark.step >= run.position - 2
+    campaign.save()
+    assert campaign.saved >= {*MARKS[:2]}
+
+
+def test_those_checkpoints_outlast_a_job_that_ends_before_the_next_save(tmp_path):
+    campaign, run, _ = saved_for_all_but_one(tmp_path)
+    world = campaign.world
+    run.end(killed=False)
+    world.hung.clear()
+    assert world.run(20, lambda: not campaign._unfinished())
+    world.run(6)
+    campaign.save()
+    assert campaign.saved >= {*MARKS}
+    world.run(1)
+    kept = {state.step for state in campaign.placement.snapshots() if state.is_checkpoint}
+    assert kept.isdisjoint(MARKS[:4])
 
 
 def test_a_run_that_would_have_no_place_waits_until_the_earlier_states_are_saved(monkeypatch, tmp_path):

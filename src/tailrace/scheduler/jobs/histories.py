@@ -4,7 +4,7 @@ The placement lists the states of the programs that are over. The run state has 
 """
 
 from collections import defaultdict
-from collections.abc import Iterable, Iterator
+from collections.abc import Callable, Iterable, Iterator
 from typing import NamedTuple
 
 from msgspec.structs import replace
@@ -227,8 +227,8 @@ class Histories:
         progress, run_state = self._registry.admission.progress, self._registry.admission.run_state
         return not (progress is None or progress.ranks.putting or run_state.schedule.aborted.may_go_on)
 
-    def prune(self, version: JobVersion) -> None:
-        """Drops the states that no restart can want any more."""
+    def prune(self, version: JobVersion, is_wanted: Callable[[Snapshot], bool]) -> None:
+        """Drops the states that no restart can want any more, and no save."""
         registry, run_state = self._registry, self._registry.admission.run_state
         whole = self.with_live_states(version, run_state.end if run_state.has_ended else 0)
         whole = lineage.without_forgotten(whole)
@@ -248,6 +248,7 @@ class Histories:
                 if pipeline.past and pipeline.name in names
                 for state in side_states.worth_keeping(whole, pipeline.name, pipeline.past.checkpoints, saved)
             ]
+            worthy += filter(is_wanted, kept)
             kept = [
                 state for state in dict.fromkeys(kept) if state in worthy or state.analysis in span.left_out
             ]

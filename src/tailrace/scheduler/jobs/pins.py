@@ -3,7 +3,7 @@
 A save finds only each analysis' last checkpoints. An analysis that is behind may later pass several at once,
 and the checkpoints that the directory has for the quicker ones would then never be whole. So a recorder's
 save makes its checkpoints wanted from each slower analysis, which keeps its states of those until they are
-saved. Only so many are wanted at a time, and the others are passed over.
+saved. If it has no room for another, it waits for the save (`worker/results/coordinator.py`).
 
 A new scheduler knows none of this, which costs a save another try, or a checkpoint.
 """
@@ -14,12 +14,10 @@ from typing import NamedTuple
 
 from tailrace.protocol.control.job_records import JobVersion
 from tailrace.protocol.control.placement import JobEntry, Pipeline
+from tailrace.protocol.state.snapshots import MOST_WANTED, WANTED_BYTES, Snapshot, wanted_places
 from tailrace.scheduler.jobs.histories import Histories
 from tailrace.scheduler.jobs.registry import JobRegistry
 
-MOST_WANTED = 16
-WANTED_BYTES = 4 << 20
-"""No plan has the states of wanted checkpoints. So an analysis whose states take more has only one."""
 PIN_TICKS = 50
 """A save has this long to reach the workers, before the states that it has named may be dropped."""
 OPEN_SAVES = 2
@@ -61,16 +59,22 @@ class PinKeeper:
         def is_owed(pipeline: Pipeline, step: int) -> bool:
             watermark = self._histories.watermark(pipeline)
             if (mark := next((own for own in watermark.checkpoints if own.step == step), None)) is None:
-                return (watermark.state_version or 0) < step
+                return not pipeline.ended and (watermark.state_version or 0) < step
             return mark.state_version >= 0 and (pipeline.id, mark.state_version) not in saved
 
         if wanted := self._wanted.get(version.id):
             self._wanted[version.id] = {
                 pipeline.id: [step for step in wanted[pipeline.id] if is_owed(pipeline, step)]
-                for _, pipeline in self._histories.live_pipelines(version)
-                if pipeline.id in wanted
+                for job in self._histories.programs_of_line(version)
+                for pipeline in job.pipelines
+                if wanted.get(pipeline.id)
             }
             self._tell_workers()
+
+    def is_wanted(self, state: Snapshot) -> bool:
+        """Whether a save is to have the state, which then outlasts its program."""
+        wanted = (own.get(state.pipeline, ()) for own in self._wanted.values())
+        return state.is_checkpoint and any(state.step in steps for steps in wanted)
 
     def advance(self, ticks: int) -> None:
         """Lets go of old pins. Call it before a run state goes out."""
@@ -94,9 +98,10 @@ class PinKeeper:
         }
 
     def _want_checkpoints(self, version: JobVersion) -> None:
-        """Of the checkpoints that the save has found, the latest come first.
+        """The latest checkpoint that the save has found is always wanted, and the others as room allows.
 
-        One that an analysis has passed is about to be saved, and takes a place only if saves keep failing.
+        So checkpoints that come faster than saves hold no analysis back. Half of the room is for those that
+        an analysis has passed, which are about to be saved.
         """
         wanted, live = self._wanted.setdefault(version.id, {}), list(self._histories.live_pipelines(version))
         marks: dict[int, set[int]] = {job.id: set() for job, _ in live}
@@ -105,14 +110,13 @@ class PinKeeper:
         for job, pipeline in live:
             reached, own = self._histories.watermark(pipeline).step, wanted.get(pipeline.id, [])
             if new := sorted((n for n in marks[job.id] if n > reached and n not in own), reverse=True):
-                most = self._most_wanted(job, pipeline)
-                room = min(most - sum(step > reached for step in own), 2 * most - len(own))
-                wanted[pipeline.id] = sorted([*own, *new[: max(0, room)]])
+                room = max(1, self._places(job, pipeline) // 2 - sum(step > reached for step in own))
+                later = [step for step in new if step > max(own, default=0)]
+                wanted[pipeline.id] = sorted([*own, *later[: min(room, MOST_WANTED - len(own))]])
 
-    def _most_wanted(self, job: JobEntry, pipeline: Pipeline) -> int:
+    def _places(self, job: JobEntry, pipeline: Pipeline) -> int:
         spec = self._registry.specs.get(job.id)
-        size_bytes = spec.analyses[pipeline.id - job.id].state_bytes.total if spec else WANTED_BYTES
-        return max(1, min(MOST_WANTED, WANTED_BYTES // max(1, size_bytes)))
+        return wanted_places(spec.analyses[pipeline.id - job.id].state_bytes.total if spec else WANTED_BYTES)
 
     def _tell_workers(self) -> None:
         for_saves = (save.states for saves in self._saves.values() for save in saves)

@@ -416,7 +416,7 @@ class Supervisor:
                 self._histories.take_final_states(job)
         for version in self._table.record(name).living:
             if not version.is_one_program:
-                self._histories.prune(version)
+                self._histories.prune(version, self._pins.is_wanted)
                 self._note_saved_states(version)
 
     def _settle_origins(self, name: str) -> None:

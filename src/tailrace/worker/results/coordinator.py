@@ -30,7 +30,7 @@ from tailrace.protocol.restarts import first_copies, import_pins, reads
 from tailrace.protocol.state import fresh_copies, side_states
 from tailrace.protocol.state.captures import CaptureIndex, explain_drops
 from tailrace.protocol.state.coverage import Coverage
-from tailrace.protocol.state.snapshots import RestoreSource, Times, joined_remarks
+from tailrace.protocol.state.snapshots import RestoreSource, Times, joined_remarks, wanted_places
 from tailrace.protocol.state_machine import Payload
 from tailrace.protocol.timeouts import TIMEOUTS
 from tailrace.protocol.wire import messages as m
@@ -100,6 +100,9 @@ class Coordinator:
         """The placement by which it last judged its first copies of the analyst's functions."""
         self._held_up_at: int | None = None
         """The tick since which the next result has been waiting for a recorder."""
+        self._wanted_places = wanted_places(analysis.spec.state_bytes.total)
+        self._unsaved = 0, 0
+        """The oldest checkpoint for whose save it has had to wait, and the tick at which that began."""
         self._awaits_saved_state = False
         """Whether its state is lost. It then writes no record, until the next epoch brings a saved state."""
 
@@ -242,7 +245,7 @@ class Coordinator:
             unsure, payload = True, b""
             ended = replace(ended, status="lost", reason="")
         capture_index, reason = self._index_capture(ended)
-        if self._awaits_recorder(capture_index):
+        if self._awaits_recorder(capture_index, self._awaits_save(step, cursor)):
             return False
         for waiting in (self._outcomes, self._losses):
             waiting.pop(step, None)
@@ -334,13 +337,30 @@ class Coordinator:
         times = {timestamps[step].time for step in lagged if step in timestamps}
         return tuple(turn for turn in turns if turn.next_time in times)
 
-    def _awaits_recorder(self, capture_index: CaptureIndex | None) -> bool:
+    def _awaits_save(self, step: int, cursor: Cursor) -> bool:
+        """Whether the step could cost the state of a wanted checkpoint.
+
+        A save that takes as long as a hang is no longer waited for, so a failing disk suspends nothing.
+        """
+        if len(cursor.wanted) <= self._wanted_places or step not in self._timestamps:
+            return False
+        marks = [mark.step for mark in self._written.checkpoints]
+        marks += [n + 1 for n in self._timestamps[step].checkpoints if max(marks, default=0) <= n <= step]
+        older = marks[: -self._view.pipelines[self._pipeline.id].checkpoint_places]
+        if len(unsaved := [mark for mark in older if mark in cursor.wanted]) <= self._wanted_places:
+            return False
+        ticks = self._services.machine.ticks
+        if self._unsaved[0] != unsaved[0]:
+            self._unsaved = unsaved[0], ticks
+        return ticks - min(self._unsaved[1], self._results.recorder_heard_at(self._pipeline)) < TIMEOUTS.stuck
+
+    def _awaits_recorder(self, capture_index: CaptureIndex | None, awaits_save: bool) -> bool:
         """Whether the step's result has to wait, given the capture index after it. Notes since when."""
         before = (self._written.capture_index or CaptureIndex()).events
         kept = {event.step for event in (capture_index or CaptureIndex()).events}
         displaced = [event for event in before if event.step not in kept]
         unsent_bytes = sum(ITEM_BYTES + len(value) for _, value in self._unsent)
-        if not self._results.awaits_recorder(self._pipeline, unsent_bytes, displaced):
+        if not (awaits_save or self._results.awaits_recorder(self._pipeline, unsent_bytes, displaced)):
             self._held_up_at = None
         elif self._held_up_at is None:
             self._held_up_at = self._services.machine.ticks
@@ -437,7 +457,7 @@ class Coordinator:
         if not marked and len(noted) <= places:
             return watermark
         marks, wanted = (*noted, *marked), self._run_state.cursors[self._pipeline.id].wanted
-        older = (mark for mark in marks[:-places] if mark.step in wanted)
+        older = [mark for mark in marks[:-places] if mark.step in wanted][: self._wanted_places]
         return replace(watermark, checkpoints=(*older, *marks[-places:]))
 
     def _refusal_of(self, shift: shifts.Shift) -> str:
