@@ -1,6 +1,6 @@
 # 8005: Ranks that declare particles hand a new cluster no held step
 
-State: open. Harm: promise. Found by the tester of the promises, a model.
+State: partly fixed. Harm: promise. Found by the tester of the promises, a model.
 
 ## How it showed
 
@@ -8,12 +8,15 @@ After a cluster's replacement no rank [handed in](../testers/promises-0.8.md) th
 
 ## Cause
 
-`RunSession.catch_up_from` gives up all parked steps if the earlier session declares particles, or if its leg has ended.
+`RunSession.catch_up_from` gave up all parked steps if the earlier session declared particles. It still does if its leg has ended.
 
 ## Fix
 
-None was tried. In 0.8.0 only the manual was changed. A first step would be to keep the steps whose copies have no particles.
+Tiles of particles are handed in like those of elements: if the new readers ask for the same columns and filters, and `put` had copied them all. The new run takes over the memory that they lie in.
+
+Ranks that close first do not wait for a job that may never come, and `test_ranks_that_close_meanwhile_do_not_wait` demands that. Ranks that have redistributed join the new cluster with their new blocks, so no job there can read the old ones.
+In both cases the steps were never `accepted`, and `close` lists them as undelivered. Nothing was tried for those two, and they have no expected failure.
 
 ## Test
 
-`test_ranks_hand_their_steps_in_although_they_declare_particles_that_nobody_reads` in `tests/simulated/recovery/test_catching_up.py` is an expected failure. The same story passes without the particles. The close and the redistribution have no expected failure.
+The last three tests of `tests/simulated/recovery/test_catching_up.py`. The first of them was an expected failure.

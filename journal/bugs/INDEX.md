@@ -22,7 +22,6 @@ This page is generated. [The README](README.md) explains it.
 | [7461](7461-a-starved-machine-is-excused-as-it-returns.md) | A starved machine is excused during the repair that its own return begins | stops |
 | [7481](7481-window-never-fills-on-a-slow-link.md) | A window or a spectrum never fills on a link that is too slow | promise |
 | [7531](7531-a-lone-busy-worker-that-keeps-up-loses-its-work.md) | A worker that alone is busy loses its work although it keeps up | slow |
-| [8005](8005-ranks-with-particles-hand-in-no-step.md) | Ranks that declare particles hand a new cluster no held step | promise |
 | [8014](8014-undecided-restart-hides-rows-unsaid.md) | An undecided restart of a recipe without states hides rows, and no result says why | promise |
 | [8018](8018-a-false-elementwise-passes-the-sample.md) | A false `elementwise=True` passes the sample | wrong |
 | [8023](8023-cancel-before-the-replacement-starts.md) | A cancel of the old job before its replacement has started leaves steps out | promise |
@@ -53,7 +52,7 @@ This page is generated. [The README](README.md) explains it.
 | [10051](10051-notify-is-silent-about-results-that-it-missed.md) | `--notify` is silent about results that it has missed | untold |
 | [10102](10102-a-pool-starts-a-worker-after-sigterm.md) | At a time limit a pool starts workers after its SIGTERM | lost |
 
-## Partly fixed: 52
+## Partly fixed: 53
 
 | Number | Bug | Harm |
 |---|---|---|
@@ -87,6 +86,7 @@ This page is generated. [The README](README.md) explains it.
 | [6321](6321-simulations-inherit-one-launch.md) | Simulations that inherit one launcher's id are spliced | wrong |
 | [8002](8002-early-signal-to-the-recorder.md) | A recorder that gets SIGTERM before the workers leaves too early | lost |
 | [8003](8003-time-limit-loses-a-backlog.md) | At a time limit a backlog or a growing capture is lost | lost |
+| [8005](8005-ranks-with-particles-hand-in-no-step.md) | Ranks that declare particles hand a new cluster no held step | promise |
 | [8010](8010-a-restart-takes-a-state-that-only-looks-like-its-own.md) | A restart without `follows` takes a state that only looks like its own | wrong |
 | [8011](8011-a-state-of-blocks-mixes-two-decompositions.md) | A state behind values for each block mixes two decompositions | wrong |
 | [8013](8013-a-clock-goes-back-in-skipped-steps.md) | A clock that goes back only in steps that an average is not given | wrong |

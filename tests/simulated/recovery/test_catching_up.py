@@ -2,8 +2,6 @@
 
 from itertools import accumulate
 
-import pytest
-
 from tests.simulated import users
 from tests.simulated.scenario import LONG_S
 from tests.simulated.story import SIZE, Story
@@ -76,8 +74,24 @@ def test_ranks_that_close_meanwhile_do_not_wait():
     assert steps_with(story, "pending") == pending
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="bug 8005")
 def test_ranks_hand_their_steps_in_although_they_declare_particles_that_nobody_reads():
     with users.with_particles():
         story, pending = in_a_new_cluster("chunked")
         assert pending[-1] in values_until_live(story, "chunked")
+
+
+def test_ranks_hand_their_particles_in():
+    with users.with_particles():
+        story, pending = in_a_new_cluster()
+        values = values_until_live(story, "total")
+    late = [step for step in pending if step in values]
+    assert late == list(range(late[0], pending[-1] + 1))
+    assert [*values.values()] == [*accumulate(users.total(SIZE, step) for step in values)]
+    assert set(late) <= set(steps_with(story, "accepted"))
+
+
+def test_a_job_that_reads_other_columns_gets_none_of_those_particles():
+    with users.with_particles():
+        story, pending = in_a_new_cluster()
+        assert min(values_until_live(story, "fast")) > pending[-1]
+    assert not set(pending) & set(steps_with(story, "accepted"))

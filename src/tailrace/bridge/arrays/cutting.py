@@ -281,7 +281,8 @@ class Cut:
             found.append(
                 (TileCopy(Key(Kind.PIECE, step, rank, readers=readers), parts, number, counts), payload)
             )
-        return None if self.particles else found
+        particles = self.particles.tiles_among(made, step, rank) if self.particles else []
+        return None if particles is None else [*found, *particles]
 
     def _lay_out(
         self, reads: list[Read], start: int, priority: int, declared: Declaration, lists: index_lists.Table

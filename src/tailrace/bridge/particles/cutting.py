@@ -20,6 +20,7 @@ from tailrace.bridge.particles.memory import ParticleMemory
 from tailrace.protocol.arrays.particles import Filter, passing
 from tailrace.protocol.arrays.row_tallies import RowTally
 from tailrace.protocol.control.jobs import Part, Read
+from tailrace.protocol.state_machine import Payload
 from tailrace.protocol.wire.messages import Key, Kind, TileCopy
 from tailrace.protocol.wire.tiles import ALIGN_BYTES, Clause, Tile
 from tailrace.simd import _native
@@ -154,6 +155,23 @@ class ParticleCut:
             key = Key(Kind.PIECE, step, rank, readers=readers, particle_tile=tile_number + 1)
             tiles.append((TileCopy(key, parts, tile_number, counts), copied.buffer[start:stop]))
             first += len(reads)
+        return tiles
+
+    def tiles_among(
+        self, made: Iterable[tuple[list[Part], Payload]], step: int, rank: int
+    ) -> list[tuple[TileCopy, Payload]] | None:
+        """As `Cut.tiles_among`. `made` has the parts and the payload of each tile of the other cut."""
+        whole = {
+            tuple((part.array, part.column) for part in parts): (parts, payload)
+            for parts, payload in made
+            if not any(part.failure for part in parts)
+        }
+        tiles = []
+        for number, (readers, reads), counts in self._tiles:
+            if (found := whole.get(tuple((read.array, read.column) for read in reads))) is None:
+                return None
+            key = Key(Kind.PIECE, step, rank, readers=readers, particle_tile=number + 1)
+            tiles.append((TileCopy(key, found[0], number, counts), found[1]))
         return tiles
 
     def _within(

@@ -130,7 +130,7 @@ class RunSession:
     def catch_up_from(self, earlier: "RunSession") -> None:
         """Takes over the parked steps that the earlier session cannot have sent, and the memory of those."""
         outbox, first = self._outbox, earlier.lost_from
-        if first is None or earlier.leg_end is not None or earlier.buffers.declares_particles:
+        if first is None or earlier.leg_end is not None:
             outbox.abandon_parked()
         else:
             outbox.abandon_parked(
@@ -138,6 +138,7 @@ class RunSession:
             )
         if outbox.parked:
             self.buffers.pool, self.buffers.lent = earlier.buffers.pool, earlier.buffers.lent
+            self.buffers.particles = earlier.buffers.particles
             self.catches_up_until = self._machine.ticks + TIMEOUTS.abandon
 
     def stop_catching_up(self) -> None:
