@@ -6,7 +6,6 @@ import os
 import shutil
 import threading
 from collections.abc import Callable, Container, Iterator, Mapping
-from concurrent.futures import Future
 from contextlib import suppress
 from functools import partial
 from pathlib import Path
@@ -14,7 +13,7 @@ from typing import NamedTuple
 
 from tailrace import storage
 from tailrace.client import Job, Result
-from tailrace.client.captures.handle import Capture, await_steps
+from tailrace.client.captures.handle import Capture, await_steps, end_here
 from tailrace.client.streams import merged, with_gaps
 from tailrace.errors import CaptureLost, ClusterError
 
@@ -46,7 +45,6 @@ class CaptureSaver:
         self._folder, self._quota_bytes = directory / FOLDER, quota_bytes
         self._lock = threading.Lock()
         self._saved: dict[Path, _Saved] = {}
-        self._cuts: dict[tuple[int, str], Future[None]] = {}
         self._used_bytes = storage.despite_disk_faults(self._sweep, f"{self._folder} is not ready")
 
     def _sweep(self) -> int:
@@ -63,29 +61,26 @@ class CaptureSaver:
         for _ in merged({analysis: self._saving(job, analysis, held[analysis]) for analysis in held}):
             pass
 
-    def cut_short(self, job_id: int, analysis: str) -> None:
-        """From now on it saves the analysis' captures with the steps that they have, and waits for none."""
-        if not (cut := self._cut(job_id, analysis)).done():
-            cut.set_result(None)
-
-    def _cut(self, job_id: int, analysis: str) -> Future[None]:
-        return self._cuts.setdefault((job_id, analysis), Future())
-
     def save_unfinished(self, job: Job, growing: Mapping[str, Container[int]]) -> None:
         """Saves the steps that these captures have so far. `growing` has their events' steps, by analysis.
 
         Such a copy has a name of its own, and goes once a later one or the whole capture is on disk.
         """
-        now = Future[None]()
-        now.set_result(None)
         for analysis, held in job.captures().items():
             for capture in (capture for capture in held if capture.step in growing.get(analysis, ())):
-                await_steps(capture, now)
-                whole = self._path(capture, analysis, job)
+                end_here(capture)
+                if storage.exists(whole := self._path(capture, analysis, job)):
+                    continue
                 path = whole.with_suffix(f".{UNFINISHED}-{len(capture.steps)}.zarr")
-                if self._used_bytes + capture.nbytes <= self._quota_bytes and not storage.exists(whole):
+                what = f"The unfinished capture of {analysis!r} at step {capture.step}"
+                try:
+                    self._require_room(capture.nbytes)
                     _write(capture, path)
-                    _remove_unfinished(whole, but=None if storage.exists(whole) else path)
+                except (CaptureLost, _QuotaError) as error:
+                    logger.warning("%s is not saved: %s", what, error)
+                    continue
+                logger.info("%s is saved in %s.", what, path)
+                _remove_unfinished(whole, but=None if storage.exists(whole) else path)
 
     def _path(self, capture: Capture, analysis: str, job: Job) -> Path:
         return self._folder / storage.file_name(analysis) / f"step-{capture.step}-{job.run}.zarr"
@@ -121,7 +116,7 @@ class CaptureSaver:
         )
         try:
             if not insist(lambda: _is_on_disk(path)):
-                await_steps(capture, self._cut(job.id, analysis))
+                await_steps(capture)
                 reserved_bytes = 0 if path in self._saved else self._reserve(capture.nbytes)
                 insist(lambda: _write(capture, path))
                 logger.info("%s is saved in %s.", what, path)
@@ -137,13 +132,16 @@ class CaptureSaver:
 
     def _reserve(self, size_bytes: int) -> int:
         with self._lock:
-            if (free_bytes := self._quota_bytes - self._used_bytes) < size_bytes:
-                raise _QuotaError(
-                    f"it takes {size_bytes / 1e6:,.1f} MB, and --keep-captures leaves "
-                    f"{max(0, free_bytes) / 1e6:,.1f} MB"
-                )
+            self._require_room(size_bytes)
             self._used_bytes += size_bytes
         return size_bytes
+
+    def _require_room(self, size_bytes: int) -> None:
+        if (free_bytes := self._quota_bytes - self._used_bytes) < size_bytes:
+            raise _QuotaError(
+                f"it takes {size_bytes / 1e6:,.1f} MB, and --keep-captures leaves "
+                f"{max(0, free_bytes) / 1e6:,.1f} MB"
+            )
 
 
 def _is_on_disk(path: Path) -> bool:

@@ -244,7 +244,7 @@ class Keeper:
             if job.id in self._capturing and self._capturing[job.id].is_alive()
             for pipeline in job.pipelines
         )
-        has_captures &= not (self._drafting and self._drafting.is_alive())
+        has_captures &= not (self._drafting and self._drafting.is_alive()) and self._drafted == goals.growing
         return has_captures and (not goals.states or self._saver.has_finished(occasion))
 
     def _after_stop(self) -> ClusterError | None:
@@ -361,8 +361,6 @@ class Keeper:
             if follower.task is None and follower.pipeline.name not in busy:
                 self._start(follower)
             follower.reading.poll()
-            if follower.pipeline.id in self._termination.drained:
-                self._captures.cut_short(follower.job.id, follower.pipeline.name)
             if not (follower.is_done or follower.is_stalled):
                 busy.add(follower.pipeline.name)
         if not (self._noting and self._noting.is_alive()) and not self._is_noted():
@@ -507,7 +505,7 @@ class Keeper:
             self._announcer.note_save(saved, occasion.run, occasion.checkpoint)
 
     def _save_growing_captures(self) -> None:
-        """The kill may come before they are whole, and before this recorder has a signal."""
+        """The kill may come before they are whole. But so may new workers, so none is cut short for good."""
         growing, followers = self._termination.growing, self._followers
         if growing == self._drafted or (self._drafting and self._drafting.is_alive()):
             return

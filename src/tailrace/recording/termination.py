@@ -26,13 +26,11 @@ class Termination:
         self.last_results: dict[int, int] = {}
         """By pipeline: the step of the last result that is to be recorded."""
         self.last_captures: dict[int, int] = {}
-        """By pipeline: the step of the last capture that is to be saved."""
+        """By pipeline: the step of the last capture that is to be saved whole."""
         self.states = frozenset[tuple[int, int | None]]()
         """The pipelines and versions of the states that are to be saved."""
-        self.drained: set[int] = set()
-        """The pipelines that will get no further step before the kill. It is empty until the signal."""
         self.growing: dict[int, list[Event]] = {}
-        """By pipeline: the captures that wait for steps while all workers retire, unless it is drained."""
+        """By pipeline: the captures that wait for steps while all workers retire."""
         self._sigterm, self._was_requested_before_look = sigterm, False
 
     def begin_look(self) -> None:
@@ -45,13 +43,15 @@ class Termination:
         self.is_held_by_run = is_requested and progress.may_offer_steps
         is_closing = is_requested and not progress.may_offer_steps
         headways = [(pipeline, progress.of(pipeline)) for pipeline in pipelines]
-        self.drained = {own.id for own, headway in headways if is_closing and not headway.has_open_steps}
-        was_settled, self.is_settled = self.is_settled, is_closing and len(self.drained) == len(headways)
+        drained = {own.id for own, headway in headways if is_closing and not headway.has_open_steps}
+        was_settled, self.is_settled = self.is_settled, is_closing and len(drained) == len(headways)
         self.is_urgent = is_requested or progress.is_retiring
         self.growing = {
             own.id: events
             for own, (_, end, watermark, *_) in (headways if progress.is_retiring else ())
-            if own.id not in self.drained and watermark.capture_index and watermark.step < end
+            if watermark.capture_index and watermark.step < end
+            # The run's end makes them whole in a moment.
+            if not (own.id in drained and progress.has_ended(progress.run))
             if (events := [event for event in watermark.capture_index.events if event.owed])
         }
         if not self.is_urgent:
@@ -62,5 +62,8 @@ class Termination:
         for pipeline, (first, end, watermark, *_) in headways:
             if first is not None and (committed := pipeline.steps.between(first, min(watermark.step, end))):
                 self.last_results[pipeline.id] = committed[-1]
-            if watermark.capture_index and watermark.capture_index.events and not pipeline.readers:
-                self.last_captures[pipeline.id] = watermark.capture_index.events[-1].step
+            if watermark.capture_index and not pipeline.readers:
+                whole = (
+                    n for n in watermark.capture_index.events if n not in self.growing.get(pipeline.id, ())
+                )
+                self.last_captures[pipeline.id] = max((event.step for event in whole), default=-1)

@@ -131,6 +131,28 @@ def test_a_capture_that_can_get_no_further_step_is_saved_with_those_it_has(clust
         assert_kept(tmp_path / "kept", accepted)
     (path,) = (tmp_path / "kept/captures/event").iterdir()
     assert tailrace.open_capture(path).step.values.tolist() == accepted[2:]
+    assert path.name.endswith(f".unfinished-{len(accepted[2:])}.zarr")
+
+
+@pytest.mark.parametrize("recorder", [WITH_LONG_CAPTURE], indirect=True, ids=["long capture"])
+def test_the_next_recorder_saves_that_capture_whole_if_new_workers_take_the_run_over(
+    cluster, recorder, tmp_path
+):
+    with bridge_at(cluster.address, 0) as bridge:
+        accepted = retire_and_use_up_the_offers(cluster, bridge)
+        recorder.process.terminate()
+        assert recorder.wait() == 128 + signal.SIGINT
+        with Command("submit", cluster.address, tmp_path / "edge.py", "--keep", tmp_path / "kept") as heir:
+            heir.line("Recording job")
+            cluster.add_worker()
+            while not bridge.wait_for_analysis(0.2):
+                bridge.put({"u": np.zeros(2)})
+            assert (last := bridge.put({"u": np.zeros(2)})).wait(PATIENCE_S) == "accepted"
+            bridge.close()
+            assert heir.wait() == 0
+    (path,) = (tmp_path / "kept/captures/event").iterdir()
+    steps = tailrace.open_capture(path).step.values.tolist()
+    assert "unfinished" not in path.name and {*accepted[2:], last.step} <= {*steps}
 
 
 @pytest.mark.parametrize("recorder", [WITH_LONG_CAPTURE], indirect=True, ids=["long capture"])

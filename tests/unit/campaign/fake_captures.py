@@ -4,5 +4,5 @@ from types import SimpleNamespace
 
 
 def whole_capture(step, nbytes, save):
-    source = SimpleNamespace(await_steps=lambda event, cut: None)
+    source = SimpleNamespace(final_steps=lambda event, timeout_s: None)
     return SimpleNamespace(step=step, nbytes=nbytes, save=save, _source=source, _event=None)

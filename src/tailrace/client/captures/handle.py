@@ -1,7 +1,6 @@
 """The handle of a capture: what an analyst can do with it, wherever its shards lie."""
 
 from collections.abc import Sequence
-from concurrent.futures import Future
 from functools import partial
 from math import prod
 from os import PathLike
@@ -65,9 +64,14 @@ class Capture:
         return f"Capture(step={self.step})"
 
 
-def await_steps(capture: Capture, cut: Future[None]) -> None:
-    """Waits until the capture is whole. If `cut` is done first, it ends with the steps that it has."""
-    capture._source.await_steps(capture._event, cut)
+def await_steps(capture: Capture) -> None:
+    """Waits until the capture is whole."""
+    capture._source.final_steps(capture._event, None)
+
+
+def end_here(capture: Capture) -> None:
+    """Has this handle end with the steps that the capture has now."""
+    capture._source.end_here()
 
 
 class HeldShards:
@@ -95,7 +99,7 @@ class HeldShards:
     def final_steps(self, event: Event, timeout_s: float | None) -> list[int]:
         return self.expected_steps(event)
 
-    def await_steps(self, event: Event, cut: Future[None]) -> None:
+    def end_here(self) -> None:
         pass
 
     def deliver(self, event: Event, steps: Sequence[int], sink: Sink, timeout_s: float | None) -> None:

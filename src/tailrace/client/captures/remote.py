@@ -3,7 +3,6 @@
 import asyncio
 import time
 from collections.abc import Awaitable, Callable, Sequence
-from concurrent.futures import FIRST_COMPLETED, Future, wait
 from functools import cached_property
 from itertools import product
 from typing import TypeAlias
@@ -81,15 +80,7 @@ class RemoteShards:
         self._require_held(event)
         return list(self._latest(event).steps)
 
-    def await_steps(self, event: Event, cut: Future[None]) -> None:
-        if not self._is_open(event):
-            return
-        loops.call(self._catch_up())
-        completing = loops.start(self._complete(event))
-        wait([completing, cut], return_when=FIRST_COMPLETED)
-        if not completing.cancel():
-            completing.result()
-            return
+    def end_here(self) -> None:
         loops.call(self._catch_up())
         self._ended = True
 

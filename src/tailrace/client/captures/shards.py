@@ -4,7 +4,6 @@ A shard is what one partition holds of one captured step. It has nothing to do w
 """
 
 from collections.abc import Callable, Mapping, Sequence
-from concurrent.futures import Future
 from typing import Any, Protocol, TypeAlias
 
 import numpy as np
@@ -32,8 +31,8 @@ class ShardSource(Protocol):
     def final_steps(self, event: Event, timeout_s: float | None) -> list[int]:
         """Waits until the event has all the steps that it will get."""
 
-    def await_steps(self, event: Event, cut: Future[None]) -> None:
-        """Waits as `final_steps` does. If `cut` is done first, its events end with the steps they have."""
+    def end_here(self) -> None:
+        """From now on, no capture waits for a further step."""
 
     def deliver(self, event: Event, steps: Sequence[int], sink: Sink, timeout_s: float | None) -> None:
         """The timeout bounds the wait for each shard whose holders do not answer."""
