@@ -1,6 +1,6 @@
 # 8022: A replacement that raises wins if it comes between two runs
 
-State: partly fixed. Harm: stops. Found by the reader of the journal, a model.
+State: fixed. Harm: stops. Found by the reader of the journal, a model.
 
 ## How it showed
 
@@ -13,7 +13,7 @@ A proposal took over at once if no run was open.
 ## Fix
 
 It now has to start first, if the old recipe worked in its last run and has the same line and directory. Otherwise there is nothing to fall back on, and it takes over at once. A command with another directory must not get the old one's job.
-It still wins if the cluster is replaced before the next run ([9403](9403-new-cluster-promotes-an-untried-replacement.md)).
+That holds on a new cluster too ([9403](9403-new-cluster-promotes-an-untried-replacement.md)).
 
 ## Test
 

@@ -12,7 +12,9 @@ The steps had been promised for the old job, and a cancel takes no offer back ([
 
 ## Fix
 
-None was tried. A replacement ends the old job by itself, so the cancel is never needed.
+None was built. This is [116](116-accepted-after-cancel.md) again, and has the same two ways out. Taking the offers back is the recall that 116 tells of, which lost verdicts.
+Letting the old job finish the steps that were promised to it would make `cancel` mean "later", and those steps may never be put. A job is also cancelled because it hangs, or spoils its state.
+A replacement ends the old job by itself, so the cancel is never needed.
 
 ## Test
 

@@ -1,6 +1,6 @@
 # 9403: A new cluster lets an untried replacement take over
 
-State: open. Harm: stops. Found by the tester of the fixes to campaigns, a model.
+State: fixed. Harm: stops. Found by the tester of the fixes to campaigns, a model.
 
 ## How it showed
 
@@ -8,12 +8,13 @@ A mistyped recipe was submitted with `--replace` between two runs, and the clust
 
 ## Cause
 
-Both recipes come back, but nothing says that the old one has worked. So the rule of [8022](8022-a-faulty-replacement-between-runs-wins.md) finds nothing to fall back on, and ends it at once. 0.8.0 did that on any cluster.
+Both recipes come back, but nothing said that the old one had worked. So the rule of [8022](8022-a-faulty-replacement-between-runs-wins.md) found nothing to fall back on, and ended it at once. 0.8.0 did that on any cluster.
 
 ## Fix
 
-None was tried. The kept recipe would have to say that it has worked, and whatever wakes a dormant replacement would have to wake it too, or end it.
+A proposal that comes back from the cluster before stays a proposal. Nothing further has to be kept: it would have taken over there if the old recipe had not worked.
+Whatever wakes a dormant proposal wakes the old recipe with it. A new submit still beats both.
 
 ## Test
 
-`test_the_old_recipe_goes_on_although_the_cluster_was_replaced_before_the_refusal` in `tests/cluster/campaign/test_refused_replacements.py` is an expected failure.
+The last two tests of `tests/cluster/campaign/test_refused_replacements.py`. The first was an expected failure, and had to be rewritten: it took the refused replacement's line of the status for the job's. It now demands an accepted step too.

@@ -75,10 +75,11 @@ def _can_fall_back(record: JobRecord, proposal: JobVersion) -> bool:
     """Whether a recipe that worked in its last run would go on, in the same directory, after a refusal.
 
     Only then does a proposal that comes between two runs have to start before it takes over.
+    One that the cluster before has left as a proposal stays one.
     """
     serving = record.serving
     is_alike = serving and (serving.line, serving.saved) == (proposal.line, proposal.saved)
-    return bool(serving and is_alike and serving.had_a_program)
+    return bool(serving and is_alike and (serving.had_a_program or proposal.restored_in))
 
 
 def _memory_bytes(placement: Placement) -> int:
@@ -159,11 +160,14 @@ class Supervisor:
         if asked != (own.digest, own.priority, own.deadline_s, own.saved, own.adopt):
             return 0
         if own.is_dormant:
-            self._wake(replace(own, resumed_run=max(request.resumed_runs, default=NO_LEG)))
+            self._table.put_version(replace(own, resumed_run=max(request.resumed_runs, default=NO_LEG)))
+            self._wake(own.name)
         return own.id
 
-    def _wake(self, version: JobVersion) -> None:
-        self._table.put_version(self._joining(replace(version, is_dormant=False), is_first=True))
+    def _wake(self, name: str) -> None:
+        """A proposal wakes with the version that goes on if it is refused."""
+        for version in self._table.record(name).living:
+            self._table.put_version(self._joining(replace(version, is_dormant=False), is_first=True))
 
     def _joining(self, version: JobVersion, is_first: bool) -> JobVersion:
         """The version as it comes to the present run. `is_first` says that it replaces no job there."""
@@ -254,7 +258,7 @@ class Supervisor:
             latest := replace(latest, recorded=request.recipes, recorder=request.recorder)
         )
         if latest.is_dormant and request.recipes:
-            self._wake(latest)
+            self._wake(latest.name)
         for job in self._table.programs(named.name):
             if job.id in request.written and self._table.awaits_recorder(job):
                 self._table.put(replace(job, is_recorded=True))
