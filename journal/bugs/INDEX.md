@@ -2,7 +2,7 @@
 
 This page is generated. [The README](README.md) explains it.
 
-## Open: 46
+## Open: 43
 
 | Number | Bug | Harm |
 |---|---|---|
@@ -45,8 +45,6 @@ This page is generated. [The README](README.md) explains it.
 | [8856](8856-killed-member-looks-finished.md) | In a recorded scan, a killed member looks like one that finished | promise |
 | [8953](8953-sharded-jax-array-is-gathered.md) | A JAX array on several devices is gathered whole in every `put` | promise |
 | [8957](8957-fortran-component-is-copied-whole.md) | gfortran copies a component of an array of a derived type whole | stops |
-| [9002](9002-a-cut-off-cluster-deposes-its-replacement.md) | A cluster that is cut off takes the lead back from its replacement | stops |
-| [9403](9403-new-cluster-promotes-an-untried-replacement.md) | A new cluster lets an untried replacement take over | stops |
 | [9602](9602-state-may-not-share-a-factory.md) | A state is refused for the factory of its `defaultdict` | stops |
 | [10050](10050-notify-calls-an-alert-on-a-spectrum-blind.md) | `--notify` calls a sound alert on a spectrum blind | untold |
 | [10051](10051-notify-is-silent-about-results-that-it-missed.md) | `--notify` is silent about results that it has missed | untold |
@@ -91,7 +89,6 @@ This page is generated. [The README](README.md) explains it.
 | [8011](8011-a-state-of-blocks-mixes-two-decompositions.md) | A state behind values for each block mixes two decompositions | wrong |
 | [8013](8013-a-clock-goes-back-in-skipped-steps.md) | A clock that goes back only in steps that an average is not given | wrong |
 | [8016](8016-halves-of-two-simulations-mix.md) | Halves of two simulations mix in one process, or behind containers | wrong |
-| [8022](8022-a-faulty-replacement-between-runs-wins.md) | A replacement that raises wins if it comes between two runs | stops |
 | [8029](8029-hung-mount-ends-all-saves.md) | One worker's hung mount silently ends all saves | stops |
 | [8033](8033-budget-misjudges-a-longer-path.md) | The budget misjudges a path that has become longer, and clocks that differ | promise |
 | [8038](8038-the-latest-results-of-no-declared-size-are-dropped.md) | The latest results of no declared size are dropped | lost |
@@ -107,10 +104,11 @@ This page is generated. [The README](README.md) explains it.
 | [8701](8701-slow-link-evicts-living-workers.md) | One slow link evicts living workers, and silences the top alert | stops |
 | [8901](8901-marker-in-a-state-loses-its-identity.md) | `state is UNSET` is silently false | wrong |
 | [8954](8954-give-up-discards-steps-that-the-ranks-held.md) | `give-up` discards steps that only the ranks held | lost |
+| [9002](9002-a-cut-off-cluster-deposes-its-replacement.md) | A cluster that is cut off takes the lead back from its replacement | stops |
 | [9105](9105-rooms-for-particles-exceed-the-worker.md) | The third priority that reads particles is refused on any worker | stops |
 | [9401](9401-old-state-goes-on-on-a-single-block.md) | An earlier release's state behind values for each block goes on on a single block | wrong |
 
-## Fixed: 1369
+## Fixed: 1373
 
 | Number | Bug | Harm |
 |---|---|---|
@@ -1343,6 +1341,7 @@ This page is generated. [The README](README.md) explains it.
 | [8019](8019-a-fresh-copy-takes-steps-out-of-order.md) | A fresh copy of a function takes two steps in the wrong order | wrong |
 | [8020](8020-errors-cover-too-seldom-at-a-stop.md) | Errors cover the truth too seldom at a stop | wrong |
 | [8021](8021-powers-in-sums.md) | `np.power` in a sum differs from NumPy at the ends of the range | wrong |
+| [8022](8022-a-faulty-replacement-between-runs-wins.md) | A replacement that raises wins if it comes between two runs | stops |
 | [8027](8027-killed-schedulers-cancel-an-innocent-job.md) | Four killed schedulers get an innocent job cancelled | lost |
 | [8031](8031-balance-moves-ranks-off-equal-workers.md) | The balance moves ranks off workers that are as good as the others | promise |
 | [8036](8036-many-blocks-overrun-put.md) | Many blocks overrun the bound on `put` | promise |
@@ -1468,6 +1467,7 @@ This page is generated. [The README](README.md) explains it.
 | [9306](9306-a-restarted-member-on-a-dead-machine-is-called-finished.md) | A restarted member on a dead machine is called finished | promise |
 | [9307](9307-a-cancel-after-a-lost-home-leaves-a-recording-nameless.md) | A cancel after a home's loss leaves a recording nameless | hole |
 | [9402](9402-refused-replacement-ends-the-recorder.md) | A replacement that is refused at a restart ends the old recipe's recorder | lost |
+| [9403](9403-new-cluster-promotes-an-untried-replacement.md) | A new cluster lets an untried replacement take over | stops |
 | [9404](9404-recorder-leaves-early-after-a-refused-replacement.md) | After a refused replacement, a recorder leaves without the later legs' rows | lost |
 | [9501](9501-a-step-is-published-again-with-another-value.md) | A step is published again with another value | wrong |
 | [9502](9502-a-recorder-that-is-signalled-as-it-starts-saves-nothing.md) | A recorder that gets SIGTERM as it starts saves nothing | lost |

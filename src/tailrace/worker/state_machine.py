@@ -557,6 +557,7 @@ class Store(Machine):
             checkpoint=self._timestamps.latest_checkpoint,
             heard_leader=self.stand_in.heard_leader,
             hears_ranks=self._reachability.hears_ranks,
+            has_open_run=bool(self.view.run) and self.view.run_state.is_open,
             ending_run=self.view.placement.run if self._ranks.has_any_left else NO_LEG,
             is_leaving=self.leaving,
             schedulers=self.view.placement.schedulers,

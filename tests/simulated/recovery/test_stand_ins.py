@@ -299,10 +299,20 @@ def test_a_job_does_not_go_on_killing_schedulers_for_ever(recovers_first):
     assert survivor.alive
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="bug 9002")
-def test_a_cluster_that_reaches_only_the_log_leaves_the_lead_to_its_replacement():
+@pytest.mark.parametrize(
+    "is_between_runs",
+    [
+        False,
+        pytest.param(True, marks=pytest.mark.xfail(strict=True, raises=AssertionError, reason="bug 9002")),
+    ],
+)
+def test_a_cluster_that_reaches_only_the_log_leaves_the_lead_to_its_replacement(is_between_runs):
     story = Story(workers=3, has_stand_ins=True)
     world, cluster = story.world, story.cluster
+    if is_between_runs:
+        story.finish()
+        story.simulation = Simulation(world, SIZE, 0.2, name="next")
+        story.simulation.start()
     old = [cluster.scheduler, *cluster.workers]
     world.cuts |= both_ways(old, story.simulation.nodes)
     world.run(20)
@@ -310,3 +320,17 @@ def test_a_cluster_that_reaches_only_the_log_leaves_the_lead_to_its_replacement(
     cluster.add_worker()
     world.cuts |= both_ways(old, [started := cluster.scheduler, cluster.workers[-1]])
     assert world.run(LONG_S, lambda: started.machine.placement.run)
+
+
+def test_that_cluster_takes_the_lead_back_if_it_is_the_one_that_the_ranks_reach_again():
+    story = Story(workers=3, has_stand_ins=True)
+    world, cluster = story.world, story.cluster
+    old = [cluster.scheduler, *cluster.workers]
+    world.cuts |= (from_ranks := both_ways(old, story.simulation.nodes))
+    world.run(20)
+    cluster.restart_scheduler()
+    world.cuts |= both_ways([started := cluster.scheduler], [*old, *story.simulation.nodes])
+    assert not world.run(30, lambda: cluster.scheduler is not started)
+    world.heal(from_ranks)
+    assert world.run(30, lambda: cluster.scheduler is not started)
+    assert story.finish() == []

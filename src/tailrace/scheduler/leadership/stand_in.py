@@ -185,6 +185,14 @@ class WorkersStandIn(StandIn):
             return None  # Another has only just claimed the cluster.
         if any(stats.running and stats.heard_leader == entry.leader.id for stats in answers):
             return None
+        has_ranks = any(stats.hears_ranks for stats in answers)
+        is_deserted = any(stats.has_open_run for stats in answers) and not (
+            has_ranks or self._vacancy.is_abandoned
+        )
+        if is_deserted and not (was_heard or entry.leader.is_stand_in):
+            return (
+                None  # Out of reach of its ranks and of a scheduler that somebody has started, it is cut off.
+            )
         if self._vacancy.is_early and canvass.silent.isdisjoint(canvass.doubted):
             return None  # The admitted steps go on without a scheduler, so only a lost worker is urgent.
         # Any scheduler among the silent workers would by then have begun an epoch without this one.
@@ -194,7 +202,7 @@ class WorkersStandIn(StandIn):
         if is_majority(entry.roster.sample, canvass.silent) and not is_left_over:
             return None
         # As in a seal, the side with the ranks goes first. Without any, the scheduler's own side does.
-        is_preferred = is_left_over or not canvass.lacks_half or any(stats.hears_ranks for stats in answers)
+        is_preferred = is_left_over or not canvass.lacks_half or has_ranks
         if not is_preferred and self._waited_ticks < TIMEOUTS.rejoin + TIMEOUTS.failover:
             return None
         leader = replace(

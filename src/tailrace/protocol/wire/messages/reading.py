@@ -138,6 +138,7 @@ class WorkerStats(Message):
     """The id of the scheduler whose heartbeats it gets, if it gets any."""
     hears_ranks: bool = False
     """As in `Report`."""
+    has_open_run: bool = False
     is_leaving: bool = False
     """Whether it has been told to retire."""
     schedulers: list[str] = []
