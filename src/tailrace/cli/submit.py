@@ -28,6 +28,7 @@ from tailrace.protocol.restarts.segments import new_segment
 from tailrace.protocol.state import lineage
 from tailrace.protocol.state.legs import Leg
 from tailrace.protocol.state.snapshots import History, Segment
+from tailrace.protocol.wire.campaign_messages import Pin, Pinned
 from tailrace.recording import Until as Until
 from tailrace.recording.manifest import (
     FILE_NAME,
@@ -149,6 +150,8 @@ def _take_up(
     before = recorder.manifest
     earlier = _jobs_of_recording(client, before, states)
     for job in list(earlier):
+        if (campaign := job.present_listing()).is_active and not campaign.is_dormant:
+            _report_rename(client, campaign, states, before)
         if _is_estranged(campaign := job.present_listing(), states, before, segments):
             earlier.remove(job)
             state, was_restored = _state(client, campaign.name), _was_restored(campaign, states, segments)
@@ -313,6 +316,17 @@ def _jobs_of_recording(client: Client, contents: Contents, states: Path) -> list
         if job.id in named or (job.name == contents.job and is_later):
             found.append(job)
     return found
+
+
+def _report_rename(client: Client, campaign: Listing, states: Path, contents: Contents) -> None:
+    """Tells the cluster at once if the job's directory has moved here, since a run may be waiting for it."""
+    if (
+        contents.states == campaign.saved
+        and not files.leads_to(campaign.saved, states)
+        and _own_history(campaign) is None
+    ):
+        moved = Pin(campaign.id, paths.text_of(states), keeps=True, run=campaign.saved_run)
+        loops.call(client.directory.ask(moved, Pinned, patience_s=client.directory.timeout_s))
 
 
 def _is_estranged(campaign: Listing, states: Path, contents: Contents, segments: list[Segment]) -> bool:

@@ -607,7 +607,7 @@ class Keeper:
         if (refused.run.is_later or falls_back) and campaign.is_active:
             return has_ended
         waited_s = time.monotonic() - self._refused_at.setdefault(refused, time.monotonic())
-        may_change = refused.workers_bytes and campaign.is_active and not has_ended
+        may_change = (refused.workers_bytes or refused.is_retried) and campaign.is_active and not has_ended
         return not may_change or (not refused.is_retried and waited_s >= self._directory.timeout_s)
 
     def _is_recorded(self, last_run: Leg | None) -> bool:

@@ -231,3 +231,48 @@ def test_a_stop_is_answered_only_once_it_is_on_disk(path, tmp_path, monkeypatch)
             assert stop.wait() == 0
         cluster.send(signal.SIGKILL)
     assert not has_recipes(path)
+
+
+@contextmanager
+def renamed_after_a_run(path):
+    """The cluster lives on. Yields its client, and the command for the directory's new name."""
+    command = "submit", path, path.with_name("edge.py"), "--keep"
+    with allocation(path) as client:
+        with Command(*command, path.with_name("kept")) as recorder:
+            recorder.line("Recording job")
+            with bridge_at(path, 0) as bridge:
+                for step in range(0, 8, 2):
+                    put(bridge, [step, step + 1], 1)
+                    recorder.line(f"after step {step + 1}")
+            assert recorder.wait() == 0
+        yield client, (*command, path.with_name("kept").rename(path.with_name("renamed")))
+
+
+@pytest.mark.slow
+def test_a_rollback_waits_for_the_command_that_names_its_renamed_directory(path):
+    with renamed_after_a_run(path) as (client, command), ExitStack() as stack:
+        with bridge_at(path, 2) as bridge:
+            (job,) = eventually(
+                lambda: [n for n in client.status().jobs if n.state in ("refused", "running")]
+            )
+            assert "no saved states in" in job.reason
+            recorder = stack.enter_context(Command(*command))
+            put(bridge, range(2, 4), 2)
+        assert recorder.wait() == 0
+    assert tailrace.open_results(command[-1])["sum"].value.sel(step=3).values[:4].tolist() == [1, 1, 2, 2]
+
+
+@pytest.mark.slow
+@pytest.mark.parametrize("first_step", [8, 6], ids=["from the end", "from an earlier checkpoint"])
+def test_a_replacement_that_names_the_renamed_directory_keeps_the_steps_of_the_open_run(path, first_step):
+    with renamed_after_a_run(path) as (_, command), ExitStack() as stack:
+        with bridge_at(path, first_step) as bridge:
+            put(bridge, range(first_step, 10), 2)
+            (recorder := stack.enter_context(Command(*command, "--replace"))).line("Recording job")
+        assert recorder.wait() == 0
+    assert batch_job(path, "renamed", range(10, 12), 3, "--replace")[0][first_step - 1 :] == [
+        1,
+        *[2] * (10 - first_step),
+        3,
+        3,
+    ]

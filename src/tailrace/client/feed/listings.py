@@ -28,7 +28,7 @@ class RunRefusal(NamedTuple):
     workers_bytes: int = 0
     """If there was no room for the job: the memory that all workers had together."""
     is_retried: bool = False
-    """The workers have more by now, so the job is being compiled again."""
+    """As `Span.is_due`."""
 
     def error(self, job_name: str) -> JobRefused:
         return JobRefused(f"job {job_name!r} is refused for run {self.run}: {self.reason}")
@@ -43,6 +43,7 @@ class Listing:
         self.spans, self.may_grow, self.is_dict = version.spans, version.may_grow, version.is_dict
         self.saved, self.adopt, self.line = version.saved, version.adopt, version.line
         self.recorder, self.recorded = version.recorder, version.recorded
+        self.saved_run = version.saved_run
         self.restored_in, self.is_dormant = version.restored_in, version.is_dormant
         """All the attributes above are as in `JobVersion`."""
         self.is_one_program = version.is_one_program

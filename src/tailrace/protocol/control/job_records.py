@@ -52,7 +52,7 @@ class Span(Struct, frozen=True, array_like=True):
     refused_at_bytes: int = 0
     """If there was no room for the job: the memory that all workers had together."""
     is_due: bool = False
-    """Room has come free since that refusal, so the job is to be compiled again."""
+    """Since that refusal, room has come free or the job's directory has moved. It is to be compiled again."""
 
     @property
     def is_closed(self) -> bool:

@@ -165,6 +165,8 @@ class Compiled(Message):
     error: str = ""
     to_adopt: list[Snapshot] = []
     """The saved states that `adopt` names, which may be in other directories."""
+    directory: str = ""
+    """As `Compile.saved`. If the job has another by now, it is compiled again."""
 
 
 class Resume(Message):

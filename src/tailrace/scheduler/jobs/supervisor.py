@@ -224,6 +224,8 @@ class Supervisor:
         if request.saved:
             if request.keeps or not version.is_kept:
                 saved = replace(version, saved=request.saved, is_kept=request.keeps, saved_run=request.run)
+                if saved.saved != version.saved and any(span.refusal for span in saved.spans[-1:]):
+                    saved = spans.with_last(saved, is_due=self._registry.open_run is not None)
                 self._last_saves[version.name] = request.states
                 self._pins.end_save(version, set(request.states))
                 self._note_saved_states(replace(saved, saved_states=[]))
@@ -498,9 +500,8 @@ class Supervisor:
                 placement.run,
                 placement.epoch,
             )
-            if not (
-                version and is_current and self._table.record(version.name).awaits(version, placement.run)
-            ):
+            is_awaited = version and self._table.record(version.name).awaits(version, placement.run)
+            if not (version and is_current and is_awaited and offer.compiled.directory == version.saved):
                 del self._offers[version_id]
                 continue
             if on_their_way is None:

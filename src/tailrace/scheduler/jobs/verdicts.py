@@ -11,9 +11,10 @@ from msgspec.structs import replace
 
 from tailrace.protocol.control import memory
 from tailrace.protocol.control.job_records import JobVersion
-from tailrace.protocol.control.jobs import JobSpec
+from tailrace.protocol.control.jobs import AnalysisSpec, JobSpec
 from tailrace.protocol.control.placement import Placement
 from tailrace.protocol.restarts import adoption
+from tailrace.protocol.state import snapshots
 from tailrace.protocol.state.snapshots import Snapshot
 from tailrace.protocol.state_machine import Payload
 from tailrace.protocol.wire import documents
@@ -87,7 +88,7 @@ def decide(
     if isinstance(spec := validation.open_job(packed, registry.open_run), str):
         return ToRefuse(spec, entrance)
     if from_worker and entrance:
-        if _lacks_directory(registry, from_worker, spec):
+        if _lacks_directory(registry, from_worker, spec, entrance):
             return ToRefuse(NO_DIRECTORY.format(from_worker.version.saved), entrance)
         try:
             adopted = _adopted(registry, from_worker, spec, entrance)
@@ -187,11 +188,27 @@ def _has_older_directory(registry: JobRegistry, job: FromWorker) -> bool:
     return is_restart and as_read.is_older_copy(registry.table.history(version), runs)
 
 
-def _lacks_directory(registry: JobRegistry, job: FromWorker, spec: JobSpec) -> bool:
-    """Whether its states would start afresh only because a directory that had runs is not to be found."""
-    has_served = any(not segment.unserved for segment in registry.table.history(job.version).segments)
-    is_missing = bool(job.version.resumed_run) and not (job.compiled.saved.segments or has_served)
-    return is_missing and any(own.states.signature and own.states.signature.shapes for own in spec.analyses)
+def _lacks_directory(registry: JobRegistry, job: FromWorker, spec: JobSpec, entrance: Entrance) -> bool:
+    """Whether its states would lack steps only because a directory that had runs is not to be found."""
+    version = job.version
+    if job.compiled.saved.segments:
+        return False
+    with_state = [own for own in spec.analyses if own.states.signature and own.states.signature.shapes]
+    if all(segment.unserved for segment in registry.table.history(version).segments):
+        return bool(version.resumed_run and with_state)
+    is_restart = not (version.goes_on_in(spec.run) or registry.running(version.name))
+    has_runs = version.is_kept and bool(version.saved_run)
+    return is_restart and has_runs and any(_has_gone_back(own, entrance) for own in with_state)
+
+
+def _has_gone_back(analysis: AnalysisSpec, entrance: Entrance) -> bool:
+    """Whether the analysis has been past the restart's step, and the workers have no state for that."""
+    history, first_step = entrance.history, entrance.first_step
+    reached = max((state.step for state in snapshots.usable(history, analysis.name)), default=0)
+    has_passed = any(
+        own.analysis == analysis.name and own.state_version >= first_step for own in history.snapshots
+    )
+    return has_passed and bool(analysis.steps.between(reached, first_step))
 
 
 def _adopted(

@@ -316,6 +316,8 @@ class HelperManager:
             self._machine.hangup(helper.link)
 
     def _finish(self, helper: _HelperProcess, outcome: _Outcome, payload: Payload) -> None:
+        if isinstance(helper, _Compiling) and isinstance(outcome, cm.Compiled):
+            outcome = replace(outcome, directory=helper.order.saved)
         helper.outcome = (outcome, payload)
         if outcome.error or not (isinstance(helper, _Resuming) and self._pass_on(helper)):
             self._machine.hangup(helper.link)
@@ -422,10 +424,11 @@ class HelperManager:
             )
             if order.goes_on or order.is_dict:
                 order = replace(order, transcript=version.transcript)
+            key = version.id, placement.run, version.saved
             if not (order.transcript and order.transcript.fragments):
-                yield (version.id, placement.run), order
+                yield key, order
             elif run_state.complete or run_state.awaits_workers:  # As in `_resumptions`.
-                yield (version.id, placement.run, placement.epoch, run_state.complete), order
+                yield (*key, placement.epoch, run_state.complete), order
 
     def _recalls(self, recalling: Iterable[int]) -> Iterator[tuple[Hashable, cm.Recall]]:
         for analysis in filter(None, map(self._view.analyses.get, recalling)):
