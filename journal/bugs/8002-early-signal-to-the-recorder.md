@@ -33,7 +33,9 @@ A recorder that has the signal between two runs cannot tell a user who ends it f
 | Stay until the workers retire. | SIGTERM could never end an idle recorder, as the manual of 0.8.0 says it does. |
 | Leave, and put the job to sleep. | The next run would get no analysis and no alert after a plain `kill` of the recorder, although the manual says that the job goes on. |
 
-Only the first keeps what the manual promises, and it loses steps only if a run opens within the skew of the two signals. [9502](9502-a-recorder-that-is-signalled-as-it-starts-saves-nothing.md) has the signal that comes as a recorder starts.
+A fourth way would have the workers save a kept job by themselves once they all retire. That was not built: a worker would have to take the directory's lease, thin it out and write rows, which is a second recorder.
+
+Only the first of the three keeps what the manual promises, and it loses steps only if a run opens within the skew of the two signals. [9502](9502-a-recorder-that-is-signalled-as-it-starts-saves-nothing.md) has the signal that comes as a recorder starts.
 
 ## A crash that the new test found
 

@@ -54,6 +54,25 @@ def test_the_held_steps_have_results_too_after_silent_workers_are_given_up(tmp_p
     after_a_loss_with_held_steps(tmp_path, "given up", 3).check(11, lacking=range(8, 11), missed=())
 
 
+def test_the_steps_that_are_put_once_the_ranks_have_left_the_silent_workers_have_results(tmp_path):
+    story = Kept(tmp_path)
+    world = story.world
+    story.put_until(11)
+    for node in story.old:
+        world.kill(node, silently=True)
+    story.put_until(12)
+    story.replace_workers()
+    admission = story.cluster.scheduler.machine.registry.admission
+    assert world.run(LONG_S, lambda: admission.run_state.awaits_workers)
+    story.put_until(15)
+    for node in story.old:
+        world.start(f"operator of {node}", Operator(world, m.GiveUp(node.machine.member.name)))
+    assert world.run(LONG_S, story.cluster.is_repaired)
+    world.run(5)
+    story.put_until(20)
+    story.check(11, lacking=range(8, 11), missed=[11])
+
+
 @pytest.mark.parametrize("unsaved", [0, 3])
 def test_a_result_that_the_scheduler_has_not_heard_of_gets_no_other_value(tmp_path, unsaved):
     story = Kept(tmp_path)

@@ -9,7 +9,7 @@ from msgspec.structs import replace
 
 from tailrace.protocol.control.endings import NO_REASON, EndReason
 from tailrace.protocol.control.job_records import JobRecord, JobVersion, KeptTranscript
-from tailrace.protocol.control.jobs import COORDINATOR, Steps, Timestamp
+from tailrace.protocol.control.jobs import COORDINATOR, FOREVER, Steps, Timestamp
 from tailrace.protocol.state.captures import CaptureIndex, Room
 from tailrace.protocol.state.coverage import Coverage
 from tailrace.protocol.state.fresh_copies import Copies
@@ -201,6 +201,8 @@ class Pipeline(Struct, frozen=True, omit_defaults=True):
     """Recent epochs and the steps they resumed at. Work past a fence, done before it, is void."""
     silent_coordinators: list[str] = []
     """The ids of its coordinators at the last fence, while neither answers. It stands still meanwhile."""
+    left_at: int = FOREVER
+    """While they are silent: the step from which no rank can have sent them anything."""
     forfeited: int = 0
     """Both coordinators were lost, and may have published up to this step. State restarts only past it."""
     forfeited_from: int = 0

@@ -5,6 +5,7 @@ from operator import attrgetter
 
 from msgspec.structs import replace
 
+from tailrace.protocol.control.jobs import FOREVER
 from tailrace.protocol.control.placement import FORFEIT, Pipeline, Placement, Watermark
 from tailrace.protocol.control.run_state import RunState
 from tailrace.protocol.wire.messages import Report
@@ -33,7 +34,9 @@ def resumed(
     coordinators = pipeline.silent_coordinators or [
         before.members[place].id for place in pipeline.coordinators
     ]
-    pipeline = replace(pipeline, silent_coordinators=[])
+    has_waited = pipeline.silent_coordinators and run_state.schedule.epoch == before.epoch
+    left_at = min(pipeline.left_at, run_state.rerouted) if has_waited else pipeline.left_at
+    pipeline = replace(pipeline, silent_coordinators=[], left_at=FOREVER)
     if pipeline.ended:
         return _fenced(pipeline, pipeline.resume, epoch)
     committed = max(pipeline.resume, cursor.watermark if cursor else Watermark(), key=_step)
@@ -52,8 +55,10 @@ def resumed(
     if cursor is None:
         return _fenced(pipeline, pipeline.resume, epoch)
     if not (verdicts_unknown or silent.isdisjoint(coordinators)):
-        return replace(pipeline, resume=resume, silent_coordinators=coordinators)
+        return replace(pipeline, resume=resume, silent_coordinators=coordinators, left_at=left_at)
     forfeited = max(run_state.schedule.reached + 1, run_state.schedule.after_promised)
+    if not verdicts_unknown:
+        forfeited = min(forfeited, max(left_at, pipeline.forfeited))
     forfeited_from = pipeline.forfeited_from if resume.step < pipeline.forfeited else resume.step
     pipeline = replace(pipeline, forfeited=forfeited, forfeited_from=forfeited_from)
     return _fenced(pipeline, replace(resume, state_version=FORFEIT), epoch)
