@@ -251,3 +251,31 @@ with adios2.Stream(io, "unused", "w") as stream:
     stream.write("e/x", np.ones(2), [4], [2 * rank], [2])
 """
     assert "disagree" not in launch(program, 2, Particles="e", FirstWait=3).stderr
+
+
+@pytest.mark.parametrize(
+    ("timeless", "rates", "mean"),
+    [(0, [None, None, None, 1, 1, 1], 103), (2, [None, 1, None, None, 1, 1], 102.5)],
+)
+def test_a_step_without_a_time_spoils_no_derivative_and_no_average(timeless, rates, mean, launch, client):
+    program = f"""
+with adios2.Stream(io, "unused", "w") as stream:
+    for step in range(6):
+        stream.begin_step()
+        stream.write("u", np.full(2, 100.0 + step), [4], [2 * rank], [2])
+        if step != {timeless}:
+            stream.write("time", 100.0 + step)
+        stream.end_step()
+"""
+
+    def recipe(arrays):
+        return {
+            "rate": tailrace.derivative(arrays["u"])[:, 0],
+            "mean": tailrace.time_average(arrays["u"][:, 0]),
+        }
+
+    with submitted(client, recipe, f"timeless-{timeless}") as job:
+        launch(program, 2).check_returncode()
+        results = published(job.latest())
+    assert [result.value for result in results["rate"]] == rates
+    assert results["mean"][-1].value == pytest.approx(mean)

@@ -3,12 +3,14 @@
 import signal
 from collections.abc import Callable, Iterator, Mapping
 from contextlib import contextmanager
+from math import inf
 from typing import Any
 
 import numpy as np
 from msgspec.structs import replace
 
 from tailrace.bridge import Bridge
+from tailrace.protocol.control.jobs import Rise
 from tailrace.protocol.state_machine import TICK_S
 from tailrace.protocol.timeouts import TIMEOUTS
 
@@ -78,6 +80,11 @@ class EngineBridge(Bridge):
         self._shortcut.is_open = False
         if step not in machine.checkpoints:
             machine.checkpoints = (*machine.checkpoints[-1:], step)
+
+    def begin_clock(self) -> None:
+        """Says that the next step's time has nothing to do with the earlier ones, as if it had gone back."""
+        self._shortcut.is_open, self._shortcut.latest_time = False, -inf
+        self._machine.reversals.add(Rise(self.position, -inf))
 
     def mark_irregular(self) -> None:
         """Says that the next step is the run's last, and that a restart begins with that same step."""

@@ -3,6 +3,7 @@
 import os
 import secrets
 from collections.abc import Callable
+from math import nan
 from typing import NamedTuple
 
 from tailrace.bridge import exits
@@ -44,6 +45,8 @@ class OutputSeries:
         """Its last run, if that ends in the background."""
         self._was_flowing = True
         """Whether the last step of that run was not skipped. Otherwise the next run waits for nothing."""
+        self._has_clock: bool | None = None
+        """Whether any step has had a time. Until then their numbers stand in. It is None before the first."""
         self._uses_steps = False
         """Whether the program begins steps, instead of only closing files."""
         self._blank: AdiosStep | None = None
@@ -140,14 +143,24 @@ class OutputSeries:
             number = self.settings.first_number(step.iteration, self._next_number)
             self._finish_ending()
             if self._next_number is None:
-                self._has_stopped, self._listener = False, secrets.token_hex(8)
+                self._has_stopped, self._listener, self._has_clock = False, secrets.token_hex(8), None
             earlier = self._was_flowing, self._left_over, self._listener
             self.feed = Feed(self.settings, step, number, *earlier, self._report)
             if not self._has_stopped:
                 self.feed.heed_stop()
             # In a Python program the bridge closes as Python ends. A later handler runs before that.
             self._forget_exit = exits.call_at_exit(self._put_held_at_exit)
+        self._keep_to_one_clock(step, self.feed)
         self.feed.put(step)
+
+    def _keep_to_one_clock(self, step: SortedStep, feed: Feed) -> None:
+        """No interval may reach from a step's number to a true time."""
+        if self._has_clock and step.time is None:
+            step.time = nan
+        elif self._has_clock is False and step.time is not None:
+            self._report("the first steps had no time, so derivatives and time averages begin again here")
+            feed.bridge.begin_clock()
+        self._has_clock = step.time is not None
 
     def _put_held_at_exit(self, error: BaseException | None) -> None:
         if self.feed and not error and os.getpid() == self._pid:  # A forked child passes here too.
