@@ -1,6 +1,6 @@
 # 10102: At a time limit a pool starts workers after its SIGTERM
 
-State: open. Harm: lost. Found by the tester of the operator's tools, a model.
+State: fixed. Harm: lost. Found by the tester of the operator's tools, a model.
 
 ## How it showed
 
@@ -9,9 +9,22 @@ That was so in 5 of 5 runs. If both agents get the signal at once, every step is
 
 ## Cause
 
-The planner moves each member to the second machine. `Attendant._turn` reads `is_leaving` once, and `Home.turn` may then wait for a scheduler that has just ended. So the turn starts a worker after the signal. That much is from reading.
+The planner moves each member to the second machine. `Attendant._turn` read `is_leaving` once, and `Home.turn` may then wait for a scheduler that has just ended. So the turn starts a worker after the signal.
 The new worker never retires, so the cluster goes on offering steps. The new recorder has had no signal either, and the old one hands over to it. So nobody saves.
+
+## Fix
+
+The agent looks at the flag again just before it starts a worker. The signal may still come during the start, so a leaving agent retires the workers that its last turn has started.
+The new recorder needs no signal, since it saves every step while all workers retire.
 
 ## Test
 
-`tests/known/cases/pool_starts_a_worker_after_sigterm.py` is an expected failure. It is a race, so it may pass.
+`tests/unit/pool/test_leaving.py`. The tester's script passed four of four runs.
+
+## Cost
+
+If only the agent gets SIGTERM, a worker that it has started in the half second before leaves at once, where it would have stayed until its member moved or ended.
+
+## What did not work
+
+Retiring all of a leaving agent's workers was weighed. A member that has no other machine would then skip its steps, where the manual says that the agent waits for it to end.

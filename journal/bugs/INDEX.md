@@ -2,7 +2,7 @@
 
 This page is generated. [The README](README.md) explains it.
 
-## Open: 43
+## Open: 42
 
 | Number | Bug | Harm |
 |---|---|---|
@@ -48,7 +48,6 @@ This page is generated. [The README](README.md) explains it.
 | [9602](9602-state-may-not-share-a-factory.md) | A state is refused for the factory of its `defaultdict` | stops |
 | [10050](10050-notify-calls-an-alert-on-a-spectrum-blind.md) | `--notify` calls a sound alert on a spectrum blind | untold |
 | [10051](10051-notify-is-silent-about-results-that-it-missed.md) | `--notify` is silent about results that it has missed | untold |
-| [10102](10102-a-pool-starts-a-worker-after-sigterm.md) | At a time limit a pool starts workers after its SIGTERM | lost |
 
 ## Partly fixed: 53
 
@@ -108,7 +107,7 @@ This page is generated. [The README](README.md) explains it.
 | [9105](9105-rooms-for-particles-exceed-the-worker.md) | The third priority that reads particles is refused on any worker | stops |
 | [9401](9401-old-state-goes-on-on-a-single-block.md) | An earlier release's state behind values for each block goes on on a single block | wrong |
 
-## Fixed: 1375
+## Fixed: 1376
 
 | Number | Bug | Harm |
 |---|---|---|
@@ -1483,6 +1482,7 @@ This page is generated. [The README](README.md) explains it.
 | [10052](10052-the-engine-invents-a-time.md) | The engine gives a step without `time` its number, among true times | wrong |
 | [10100](10100-a-capture-is-cut-short-for-good.md) | After SIGTERM a recorder cuts captures short for good | lost |
 | [10101](10101-a-folder-is-renamed-on-a-living-cluster.md) | A folder that is renamed between two runs of one cluster loses states | lost |
+| [10102](10102-a-pool-starts-a-worker-after-sigterm.md) | At a time limit a pool starts workers after its SIGTERM | lost |
 | [10350](10350-a-lower-jobs-hang-takes-a-higher-ones-room.md) | A lower job's hang moves ranks to where a higher job's particles have no room | promise |
 | [10400](10400-a-replacement-ousts-a-job-that-has-yet-to-start.md) | A replacement ousts a job that has yet to start in its run | promise |
 | [10401](10401-promised-sums-turn-into-elements.md) | Steps that were promised as sums are sent as elements | promise |

@@ -214,6 +214,8 @@ class Attendant(threading.Thread):
         self._processes = Processes(agent.pool, machine, cluster, self._key, detaches)
         self.home: Home | None = None
         self._is_needed = True
+        self._new_workers: set[str] = set()
+        """Those that the last turn has started. A batch system's signal may have missed them."""
 
     def run(self) -> None:
         agent, said = self._agent, set[str]()
@@ -234,7 +236,9 @@ class Attendant(threading.Thread):
     def _turn(self, seat: MemberSeat, jobs: dict[str, PoolJob]) -> None:
         machine, host, _, lost_timeout_s = self._agent.settings
         processes, is_leaving = self._processes, self._agent.is_leaving
-        running = processes.running()
+        for role in self._new_workers if is_leaving else ():
+            processes.retire(role)
+        running, self._new_workers = processes.running(), set()
         workers = {f"{WORKER}{number}" for number in range(seat.workers.count(machine.name))}
         if seat.home == machine.name:
             if self.home is None:
@@ -250,7 +254,8 @@ class Attendant(threading.Thread):
             if role.startswith(WORKER):
                 processes.retire(role)
         work = partial(roles.run_worker, self._folder / "contact.json", host, machine)
-        for role in () if is_leaving else workers:
+        self._new_workers = set() if self._agent.is_leaving else workers - running
+        for role in self._new_workers:
             processes.start(role, work)
         self._is_needed = bool(self.home or workers or running)
 
