@@ -1,6 +1,6 @@
 # 10051: `--notify` is silent about results that it has missed
 
-State: open. Harm: untold. Found by the tester of the clients, a model.
+State: fixed. Harm: untold. Found by the tester of the clients, a model.
 
 ## How it showed
 
@@ -12,6 +12,10 @@ It showed in 6 of 6 runs. Without the pause, `fired` was sent.
 
 `_Watch.see` in `cli/watch.py` only prints a note for `events.Missed`, and `submit` prints no notes. Only a pool's watch tells the notifier of a gap.
 
+## Fix
+
+`Printer.miss` tells the notifier of missed steps, unless they are from before the watch began. They give `blind` if the analysis is an alert. A pool's watch passed over the `missed` rows of a recording in the same way, and now tells of them too.
+
 ## Test
 
-`false_or_missing_blind.py missed` in `tests/known/cases`.
+`test_dropped_results_blind_a_watch_that_was_paused_but_not_one_that_starts_later` in `tests/cluster/cli/test_notify.py`, and `test_missed_results_blind_an_alert_and_no_other_analysis`. The tester's script passes.

@@ -1,6 +1,6 @@
 # 8044: `--notify` tells of an early stall only after the quiet time
 
-State: open. Harm: promise. Found by [the tester of notices](../testers/flux-notify-and-pools.md), a model.
+State: partly fixed. Harm: promise. Found by [the tester of notices](../testers/flux-notify-and-pools.md), a model.
 
 ## How it showed
 
@@ -12,8 +12,10 @@ A stall is ten of the run's periods without a step. The period is known only aft
 
 ## Fix
 
-None was tried. A leg could begin with the period of the one before.
+The watcher keeps a run's latest period through its legs. Before there is one, it takes the time in which it has seen three or more steps come, which bounds their mean period from above.
+A watcher that starts after such a stall has seen no step, and still waits for the quiet time. An earlier estimate by the workers would cure that, but the status also judges slow analyses by their period, and two steps are too few for it.
+Nothing was tried for the engine's errors.
 
 ## Test
 
-`test_a_stall_before_the_period_is_known_is_told_before_the_quiet_time_is_over` in `tests/unit/client/test_notices.py` is an expected failure. The engine's errors have none.
+`test_a_stall_is_judged_by_the_steps_seen_while_the_cluster_knows_no_period` shows the fix. For the rest, `test_a_stall_before_the_period_is_known_is_told_before_the_quiet_time_is_over` in `tests/unit/client/test_notices.py` is an expected failure. The engine's errors have none.

@@ -2,7 +2,7 @@
 
 This page is generated. [The README](README.md) explains it.
 
-## Open: 42
+## Open: 39
 
 | Number | Bug | Harm |
 |---|---|---|
@@ -36,7 +36,6 @@ This page is generated. [The README](README.md) explains it.
 | [8039](8039-long-analysis-delays-its-engine.md) | A long built-in analysis delays its neighbours for its first two steps | promise |
 | [8041](8041-lower-job-holds-every-thread.md) | Under a limit on threads, a lower job can keep a higher one's executor from loading | stops |
 | [8043](8043-deadline-misses-a-head-start.md) | A deadline does not count a head start's time | promise |
-| [8044](8044-early-stall-waits-out-the-quiet-time.md) | `--notify` tells of an early stall only after the quiet time | promise |
 | [8045](8045-full-load-was-never-carried.md) | The brief's full load was never carried | promise |
 | [8101](8101-two-machines-notice-a-silent-one-late.md) | On two machines, a silent one takes 2 s to notice | promise |
 | [8504](8504-member-never-returns-to-a-restarted-pool.md) | A running member never returns to a pool that is started again | stops |
@@ -46,10 +45,8 @@ This page is generated. [The README](README.md) explains it.
 | [8953](8953-sharded-jax-array-is-gathered.md) | A JAX array on several devices is gathered whole in every `put` | promise |
 | [8957](8957-fortran-component-is-copied-whole.md) | gfortran copies a component of an array of a derived type whole | stops |
 | [9602](9602-state-may-not-share-a-factory.md) | A state is refused for the factory of its `defaultdict` | stops |
-| [10050](10050-notify-calls-an-alert-on-a-spectrum-blind.md) | `--notify` calls a sound alert on a spectrum blind | untold |
-| [10051](10051-notify-is-silent-about-results-that-it-missed.md) | `--notify` is silent about results that it has missed | untold |
 
-## Partly fixed: 53
+## Partly fixed: 54
 
 | Number | Bug | Harm |
 |---|---|---|
@@ -91,6 +88,7 @@ This page is generated. [The README](README.md) explains it.
 | [8029](8029-hung-mount-ends-all-saves.md) | One worker's hung mount silently ends all saves | stops |
 | [8033](8033-budget-misjudges-a-longer-path.md) | The budget misjudges a path that has become longer, and clocks that differ | promise |
 | [8038](8038-the-latest-results-of-no-declared-size-are-dropped.md) | The latest results of no declared size are dropped | lost |
+| [8044](8044-early-stall-waits-out-the-quiet-time.md) | `--notify` tells of an early stall only after the quiet time | promise |
 | [8303](8303-peek-takes-another-analysis-average.md) | A peek takes another analysis' average | wrong |
 | [8304](8304-wait-for-analysis-is-true-for-nobody.md) | `wait_for_analysis` is true for steps that no job gets | promise |
 | [8306](8306-transposed-lazy-operand.md) | A transposed lazy operand fails every step from a redistribution on | stops |
@@ -107,7 +105,7 @@ This page is generated. [The README](README.md) explains it.
 | [9105](9105-rooms-for-particles-exceed-the-worker.md) | The third priority that reads particles is refused on any worker | stops |
 | [9401](9401-old-state-goes-on-on-a-single-block.md) | An earlier release's state behind values for each block goes on on a single block | wrong |
 
-## Fixed: 1376
+## Fixed: 1379
 
 | Number | Bug | Harm |
 |---|---|---|
@@ -1479,6 +1477,8 @@ This page is generated. [The README](README.md) explains it.
 | [9960](9960-no-stand-in-before-the-first-heartbeat.md) | A scheduler that is lost before its first heartbeat is never replaced | stops |
 | [9961](9961-a-stale-vacancy-replaces-a-sound-scheduler.md) | A stand-in replaces a sound scheduler as its worker returns from a cut | promise |
 | [9965](9965-a-sound-state-starts-afresh-for-an-undivided-axis.md) | A sound state starts afresh for an axis that no run divides | lost |
+| [10050](10050-notify-calls-an-alert-on-a-spectrum-blind.md) | `--notify` calls a sound alert on a spectrum blind | untold |
+| [10051](10051-notify-is-silent-about-results-that-it-missed.md) | `--notify` is silent about results that it has missed | untold |
 | [10052](10052-the-engine-invents-a-time.md) | The engine gives a step without `time` its number, among true times | wrong |
 | [10100](10100-a-capture-is-cut-short-for-good.md) | After SIGTERM a recorder cuts captures short for good | lost |
 | [10101](10101-a-folder-is-renamed-on-a-living-cluster.md) | A folder that is renamed between two runs of one cluster loses states | lost |
@@ -1487,3 +1487,4 @@ This page is generated. [The README](README.md) explains it.
 | [10400](10400-a-replacement-ousts-a-job-that-has-yet-to-start.md) | A replacement ousts a job that has yet to start in its run | promise |
 | [10401](10401-promised-sums-turn-into-elements.md) | Steps that were promised as sums are sent as elements | promise |
 | [10402](10402-the-generator-forbids-a-streams-documented-end.md) | The generator forbids a stream's end behind a long cut | test |
+| [10450](10450-a-paused-watcher-tells-of-trouble.md) | A paused watcher tells of a stall or a lost cluster | promise |

@@ -90,6 +90,13 @@ class Printer:
             elif self._form:
                 say((f"{self.member:<12} " if self.member else "") + _line(analysis, result))
 
+    def miss(self, analysis: str, run: str, steps: range) -> None:
+        """The cluster has dropped these results. That is news unless they are history, or have been shown."""
+        self.note(f"{analysis}: steps {steps[0]} to {steps[-1]} are no longer retained")
+        shown = self.next_steps.get((legs.whole_run(run), analysis), 0) if self.member else 0
+        if self.notifier and steps[-1] >= max(shown, (self._live_from or {}).get((run, analysis), 0)):
+            self.notifier.see_missed(analysis, run, steps)
+
     def finish(self) -> int:
         """Waits for the alerts' commands, and returns how many of them failed."""
         return self._command.finish() if self._command else 0
@@ -109,7 +116,8 @@ def follow(client: Client, name: str, analyses: list[str], start: int | None, ou
     if unknown := set(analyses) - set(job.analyses):
         raise ValueError(f"job {name!r} has no analysis {min(unknown)!r}; it has {_listed(job.analyses)}")
     reading = sorted(set(analyses or job.analyses))
-    output.begin(reading, _published(client, job, status) if was_there and start is None else {})
+    has_history = was_there and start is None
+    live_from = _published(client, job, status) if has_history else {}
     if status.state in ("finished", "cancelled"):
         output.note(f"Job {name!r} is already {status.state}. These are its retained results.")
     else:
@@ -123,6 +131,13 @@ def follow(client: Client, name: str, analyses: list[str], start: int | None, ou
         for section in [section for section in feed.sections if section.analysis not in ("", *reading)]:
             if section.run in watch.earlier_runs or not section.pipeline:
                 feed.finish(section)
+        for section in feed.sections if has_history else ():
+            if (
+                not section.pipeline
+            ):  # Its steps are over, and no program that the cluster knows has had them.
+                series = str(section.run), section.analysis
+                live_from[series] = max(live_from.get(series, 0), section.end)
+        output.begin(reading, live_from)
         for analysis in reading if start and start < 0 else ():
             shell.count_back(analysis, -(start or 0))
         latest_run = ""
@@ -176,9 +191,7 @@ class _Watch:
                 self._latest = max(self._latest, section.job, key=[*self._reading].index)
                 self._output.show(self._name, section.analysis, result, result.step - section.steps.stride)
             case events.Missed(section, steps):
-                self._output.note(
-                    f"{section.analysis}: steps {steps[0]} to {steps[-1]} are no longer retained"
-                )
+                self._output.miss(section.analysis, str(section.run), steps)
             case events.Began(job, run, analyses) if run not in self.earlier_runs or not self._reading[job]:
                 self._announce(job, analyses)
             case events.Refused(_, run, reason):

@@ -198,7 +198,11 @@ class PoolWatch:
                 unprinted = min(output.next_steps.get((run, analysis), 0) for run in runs)
                 for row in range(results.steps.searchsorted(max(start, unprinted)), len(results.steps)):
                     ((result, _),) = results.read(range(row, row + 1), whole=True)
-                    if legs.whole_run(result.run) in runs and result.status != manifest.MISSED:
+                    if legs.whole_run(result.run) not in runs:
+                        continue
+                    if result.status == manifest.MISSED:
+                        output.miss(analysis, result.run, range(result.step, result.step + 1))
+                    else:
                         if isinstance(result.value, dict) and "" in result.value:  # It has only one field.
                             result = replace(result, value=result.value[""])
                         output.show(job.name, analysis, result, int(results.steps[row - 1]) if row else -1)

@@ -34,6 +34,14 @@ def analyses(arrays):
     phi = arrays["phi"]
     return {{"hot": tailrace.alert(phi.map_blocks(gated, dtype=float), above=5), {more}}}
 """
+WITH_PICTURE = """import numpy as np, tailrace
+
+def analyses(arrays):
+    phi = arrays["phi"]
+    picture = phi.apply(lambda x: np.full(1_000_000, x[0]), shape=1_000_000, dtype=float)
+    hot = tailrace.alert(phi, above=5)
+    return {"hot": picture.map(lambda picture, hot: {"hot": hot, "picture": picture}, hot)}
+"""
 BLOCK = tailrace.Block((8,), (0,), (8,), "float64")
 
 
@@ -242,3 +250,29 @@ def test_a_member_that_had_ended_before_the_submit_is_not_called_blind(recipe, t
         ("b", "closed"),
         ("b", "fired"),
     ]
+
+
+def test_dropped_results_blind_a_watch_that_was_paused_but_not_one_that_starts_later(recipe, tmp_path):
+    recipe.write_text(WITH_PICTURE)
+    log, later_log = tmp_path / "told", tmp_path / "later"
+    with (
+        tailrace.LocalCluster(1, "500MB") as cluster,
+        tailrace.Client(cluster.address) as client,
+        tailrace.Bridge(cluster.address, rank=0, size=1, arrays={"phi": BLOCK}) as bridge,
+    ):
+        with Command("submit", cluster.address, recipe) as submit:
+            assert submit.wait() == 0
+        with Command("watch", cluster.address, "guard", "--notify", f"cat >> {log}") as watch:
+            put_all(bridge, 0)
+            watch.line("step 0")
+            with paused([watch.process.pid]):
+                put_all(bridge, *17 * [0], 9, *16 * [0])
+                eventually(lambda: client.status().jobs[-1].analyses[0].committed == 35)
+            watch.line("step 34")
+            eventually(lambda: events(log))
+        with Command("watch", cluster.address, "guard", "--notify", f"cat >> {later_log}") as watch:
+            watch.line("step 34")
+            put_all(bridge, 9)
+            eventually(lambda: "fired" in [event["event"] for event in events(later_log)])
+    assert events(log)[0]["event"] == "blind" and "dropped" in events(log)[0]["reason"]
+    assert events(later_log)[0]["event"] == "fired"

@@ -11,6 +11,7 @@ from tailrace.client import Result
 from tailrace.protocol.control.endings import NO_REASON, EndReason
 from tailrace.protocol.control.jobs import Steps
 from tailrace.protocol.control.status import AnalysisStatus, JobStatus, RunStatus, Status, WorkerStatus
+from tailrace.protocol.state.legs import Leg
 
 QUIET = Alert(False, 0, 1.0, ())
 
@@ -56,7 +57,8 @@ def test_the_first_firing_goes_at_once_and_repeats_become_one_summary_for_each_q
         (None, "warmup warmup warmup warmup ok", False),
         (None, "warmup skipped warmup skipped", True),
         (QUIET, "skipped warmup ok", False),
-        (QUIET, "warmup warmup warmup", True),
+        (QUIET, "skipped warmup warmup", True),
+        (QUIET, "warmup warmup warmup ok warmup warmup warmup", False),
         (None, "failed failed failed", True),
         (1.5, "failed failed failed", False),
     ],
@@ -67,6 +69,62 @@ def test_an_alert_is_blind_after_three_steps_without_a_value(notices, first, sta
     for step, result in enumerate(statuses.split(), 1):
         notices.see_result("hot", Result(step, None, result, QUIET), [], step)
     assert told(notices, math.inf) == [("blind", 0)] * is_blind
+
+
+def test_a_window_that_must_fill_again_in_a_new_leg_is_blind(notices):
+    notices.see_result("hot", Result(0, None, "ok", QUIET, run="r"), [], 0)
+    for step in 1, 2, 3:
+        notices.see_result("hot", Result(step, None, "warmup", run=str(Leg("r", 1))), [], step)
+    assert told(notices, math.inf) == [("blind", 0)]
+
+
+def test_an_alert_that_fails_is_named_although_skips_have_just_blinded_all(notices):
+    for step, result in enumerate(3 * ["skipped"] + ["ok"] + 3 * ["failed"]):
+        for name in "hot", "cold":
+            notices.see_result(name, Result(step, None, result, QUIET), [], step)
+    assert [(notice["analysis"], notice["step"]) for notice in notices.take(7)] == [
+        ("hot", 2),
+        ("hot", 6),
+        ("cold", 6),
+    ]
+
+
+def test_missed_results_blind_an_alert_and_no_other_analysis(notices):
+    for name, value in ("hot", QUIET), ("picture", 1.5):
+        notices.see_result(name, Result(0, None, "ok", value, run="r"), [], 0)
+        notices.see_missed(name, "r", range(1, 2), 1)
+    assert [(notice["event"], notice["analysis"]) for notice in notices.take(math.inf)] == [("blind", "hot")]
+
+
+@pytest.mark.parametrize("was_answered", [True, False])
+def test_a_watcher_that_is_paused_amid_a_look_tells_of_no_trouble(notices, was_answered):
+    notices.see_status(status(step=1, period_s=2), job(behind=3), {}, 0)
+    if was_answered:
+        notices.see_status(status(step=1, period_s=2), job(behind=3), {}, 61, took_s=60)
+    else:
+        notices.see_silence("no answer", 61, took_s=60)
+    notices.see_status(status(step=31, period_s=2), job(committed=31), {}, 62)
+    assert told(notices, math.inf) == []
+
+
+@pytest.mark.parametrize(
+    ("status_at", "stalled_at"),
+    [
+        (lambda now: status(step=5 * (now > 30), period_s=0), [41]),
+        (lambda now: status("next" if now else "r", step=5, period_s=0), [11]),
+        (lambda now: status(step=5 + (now > 0), period_s=0 if now else 2), [21]),
+        (lambda now: status(step=now // 40, period_s=0), []),
+    ],
+    ids=["after a wait for analyses", "between two looks", "in a new leg", "a slow run"],
+)
+def test_a_stall_is_judged_by_the_steps_seen_while_the_cluster_knows_no_period(
+    notices, status_at, stalled_at
+):
+    events = []
+    for now in range(300):
+        notices.see_status(status_at(now), job(), {}, now)
+        events += [(now, notice["event"]) for notice in notices.take(now)]
+    assert events == [(now, "stalled") for now in stalled_at]
 
 
 @pytest.mark.parametrize("own", [job(suspended=True), job("refused")])

@@ -14,7 +14,7 @@ NoticeKind: TypeAlias = Literal["fired", "blind", "stalled", "aborted", "cluster
 Notice: TypeAlias = dict[str, Any]
 
 BLIND_STEPS = 3
-"""An alert is blind once so many steps in a row have given it no value."""
+"""An alert is blind once so many steps in a row have given it no value, though it was due to have one."""
 STALLED_PERIODS = 10
 SILENT_S = 10.0
 """A run is stalled after that many of its usual periods without a step, and no sooner than this.
@@ -32,10 +32,37 @@ class _QuietTime:
 
 
 class _Wait(NamedTuple):
-    """Since when an analysis has given nothing, and the step that it has stood at."""
+    """A step that an analysis or a run stands at, and since when."""
 
     step: int
     since: float
+
+
+class _Pace:
+    """How fast one whole run puts its steps."""
+
+    def __init__(self, run: str, origin: _Wait, now: float) -> None:
+        """`origin` is a step, and a time at which the run had yet to put it."""
+        self.run, self._origin = run, origin
+        self.step, self.stepped_at = origin.step, now
+        self._period_s = 0.0
+        """The latest that the cluster has measured. It has none in the first seconds of a run or leg."""
+        self._seen_period_s = 0.0
+        """The longest that the mean period since the origin can be."""
+
+    def see(self, run: RunStatus, asked_at: float, now: float) -> None:
+        self._period_s = run.period_s or self._period_s
+        if run.step == run.first_step:
+            self._origin = _Wait(run.step, asked_at)
+        if run.step != self.step:
+            self.step, self.stepped_at = run.step, now
+            if (periods := run.step - self._origin.step - 1) > 1:
+                self._seen_period_s = (now - self._origin.since) / periods
+
+    @property
+    def stalled_s(self) -> float:
+        """Ten periods, or 0 if too few steps have been seen to tell."""
+        return STALLED_PERIODS * (self._period_s or self._seen_period_s)
 
 
 class Notices:
@@ -51,8 +78,11 @@ class Notices:
         self.endings: dict[str, EndReason] = {}
         """By run, for those whose end it has told: the reason, which is false for a closed one."""
         self._earlier_runs: set[str] = set()
-        self._run = ""
-        self._step, self._stepped_at, self._served_at = -1, now, now
+        self._pace = _Pace("", _Wait(-1, now), now)
+        self._asked_at: float | None = None
+        """When it asked for the latest status of a serving cluster."""
+        self._silent_since: float | None = None
+        """When the first of the looks ended that have found no such cluster since then."""
         self._conditions: set[tuple[NoticeKind, str, str]] = set()
         """The lasting troubles of the latest status, with their runs and analyses. Only a new one is told."""
         self._lost_run = ""
@@ -61,10 +91,16 @@ class Notices:
         """An analysis counts as an alert until it has had a value, since it may fail from the start."""
         self._misses: dict[tuple[str, str], int] = {}
         """By run and analysis, once its first warm-up is over: how many of the latest steps had no value."""
+        self._unbroken: set[tuple[str, str]] = set()
+        """The legs and analyses that have had a value, and have analysed every step since the latest."""
         self._waits: dict[str, _Wait] = {}
         """By analysis that owes results. The empty name stands for all of a job that is starting."""
         self._quiet: dict[tuple[NoticeKind, str, Hashable], _QuietTime] = {}
         self._due: list[Notice] = []
+
+    @property
+    def _run(self) -> str:
+        return self._pace.run
 
     @property
     def has_open_run(self) -> bool:
@@ -81,17 +117,39 @@ class Notices:
             alerts = [(analysis, alert) for alert in begun]
             self._tell("fired", run, now, "", alerts, value=result.value, **details)
         self._waits = {name: wait for name, wait in self._waits.items() if name not in (analysis, "")}
-        if result.status == "warmup" and (run, analysis) not in self._misses:
+        # A window with a hop is `warmup` between two values. One that has been broken must fill again.
+        is_unbroken = (result.run, analysis) in self._unbroken
+        if result.status == "warmup" and (is_unbroken or (run, analysis) not in self._misses):
             return
+        if result.status == "ok":
+            self._unbroken.add((result.run, analysis))
+        else:
+            self._unbroken.discard((result.run, analysis))
         misses = 0 if result.status == "ok" else self._misses.get((run, analysis), 0) + 1
         self._misses[run, analysis] = misses
         if misses == BLIND_STEPS and self._is_alert.get(analysis, True):
-            self._tell("blind", run, now, f"{result.status}: {result.reason}", **details)
+            cause = analysis if result.status == "failed" else ""
+            self._tell("blind", run, now, f"{result.status}: {result.reason}", [cause], **details)
+
+    def see_missed(self, analysis: str, run: str, steps: range, now: float) -> None:
+        """The cluster has dropped these results before they were read, and any of them may have fired."""
+        if self._is_alert.get(analysis, True):
+            reason = f"the results of steps {steps[0]} to {steps[-1]} were dropped before they were read"
+            self._tell("blind", legs.whole_run(run), now, reason, [(analysis, "missed")], analysis=analysis)
 
     def see_status(
-        self, status: Status, job: JobStatus | None, earlier: Mapping[str, EndReason], now: float
+        self,
+        status: Status,
+        job: JobStatus | None,
+        earlier: Mapping[str, EndReason],
+        now: float,
+        took_s: float = 0.0,
     ) -> None:
-        """`earlier` has the reasons of the job's runs, since one may come and go between two looks."""
+        """`earlier` has the reasons of the job's runs, since one may come and go between two looks.
+
+        The status dates from some moment in the last `took_s`, which is long if the watcher was paused. So
+        a wait begins at the end of the look that first shows it, and is judged at the start of a later one.
+        """
         run = status.run
         present = legs.whole_run(run.id) if run else ""
         endings = {name: reason for name, reason in earlier.items() if name != present}
@@ -101,24 +159,33 @@ class Notices:
         for name, reason in endings.items():
             self.see_end(name, reason, now)
         if not any(worker.state == "serving" for worker in status.workers):
-            self.see_silence(f"the cluster is waiting for {status.waiting_for or 'workers'}", now)
+            self.see_silence(f"the cluster is waiting for {status.waiting_for or 'workers'}", now, took_s)
             return
-        if run and (present, run.step) != (self._run, self._step):
-            self._run, self._step, self._stepped_at = present, run.step, now
-        self._served_at = now
+        asked_at = now - took_s
+        if run and present != self._run:
+            if self._asked_at is None:
+                self._pace = _Pace(present, _Wait(run.step, asked_at), now)
+            else:  # It has begun since the look before.
+                self._pace = _Pace(present, _Wait(run.first_step, self._asked_at), now)
+        if run:
+            self._pace.see(run, asked_at, now)
+        self._asked_at, self._silent_since = asked_at, None
         if present == self._lost_run:
             self._lost_run = ""
-        self._note(self._troubles(status, run, job, now) if run and run.state == "running" else {}, now)
+        self._note(
+            self._troubles(status, run, job, asked_at, now) if run and run.state == "running" else {}, now
+        )
 
     def see_end(self, run: str, reason: EndReason, now: float) -> None:
         if run not in self.endings and run not in self._earlier_runs:
             self.endings[run] = reason
             self._tell("aborted" if reason else "closed", run, now, reason.text)
 
-    def see_silence(self, reason: str, now: float) -> None:
+    def see_silence(self, reason: str, now: float, took_s: float = 0.0) -> None:
         """The cluster has given no status, so nothing is known of the run's steps."""
-        self._stepped_at = now
-        if now - self._served_at >= SILENT_S:
+        self._pace.stepped_at = now
+        self._silent_since = now if self._silent_since is None else self._silent_since
+        if now - took_s - self._silent_since >= SILENT_S:
             self._note({("cluster-lost", ""): reason}, now)
 
     def see_loss(self, reason: str, now: float, run: str = "") -> None:
@@ -143,11 +210,11 @@ class Notices:
         return due
 
     def _troubles(
-        self, status: Status, run: RunStatus, job: JobStatus | None, now: float
+        self, status: Status, run: RunStatus, job: JobStatus | None, asked_at: float, now: float
     ) -> dict[tuple[NoticeKind, str], str]:
         troubles: dict[tuple[NoticeKind, str], str] = {}
-        idle_s = now - self._stepped_at
-        if idle_s >= max(SILENT_S, STALLED_PERIODS * run.period_s or self._quiet_s):
+        idle_s = asked_at - self._pace.stepped_at
+        if idle_s >= max(SILENT_S, self._pace.stalled_s or self._quiet_s):
             troubles["stalled", ""] = f"step {run.step} has not been put for {idle_s:.0f} s" + (
                 status.waiting_for and f", and the cluster is waiting for {status.waiting_for}"
             )
@@ -163,7 +230,7 @@ class Notices:
         for name, (step, behind) in owing.items():
             wait = earlier.get(name)
             self._waits[name] = wait = wait if wait and wait.step == step else _Wait(step, now)
-            if behind >= BLIND_STEPS and now - wait.since >= SILENT_S:
+            if behind >= BLIND_STEPS and asked_at - wait.since >= SILENT_S:
                 cause = "it has given no result" if name else "the job has been starting"
                 troubles["blind", name] = f"{cause} for {now - wait.since:.0f} s, while steps were put"
         return troubles | {("blind", alert.name): "it hangs" for alert in alerts if alert.suspended}
@@ -171,7 +238,8 @@ class Notices:
     def _note(self, troubles: Mapping[tuple[NoticeKind, str], str], now: float) -> None:
         for (kind, analysis), reason in troubles.items():
             if (kind, self._run, analysis) not in self._conditions:
-                self._tell(kind, self._run, now, reason, **({"analysis": analysis} if analysis else {}))
+                details = {"analysis": analysis} if analysis else {}
+                self._tell(kind, self._run, now, reason, [analysis], **details)
         self._conditions = {(kind, self._run, analysis) for kind, analysis in troubles}
 
     def _tell(
@@ -183,7 +251,7 @@ class Notices:
         alerts: Collection[Hashable] = ("",),
         **details: Any,
     ) -> None:
-        """Each alert's firing is news by itself, whereas one cause often blinds them all."""
+        """Each of the `alerts` has its own quiet time. The empty name is for a cause that hits them all."""
         notice = {"event": kind, "job": self._job, "run": run, "reason": reason, "repeats": 0} | details
         if kind == "cluster-lost":
             self._lost_run = run

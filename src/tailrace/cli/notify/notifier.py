@@ -125,6 +125,9 @@ class Notifier:
     def see_result(self, analysis: str, result: Result, begun: Collection[Hashable]) -> None:
         self._see(lambda now: self._notices.see_result(analysis, result, begun, now))
 
+    def see_missed(self, analysis: str, run: str, steps: range) -> None:
+        self._see(lambda now: self._notices.see_missed(analysis, run, steps, now))
+
     def see_blindness(self, reason: str, run: str = "") -> None:
         self._see(lambda now: self._notices.see_blindness(reason, now, run))
 
@@ -154,6 +157,7 @@ class Notifier:
 
     def look(self) -> str:
         """Returns why the cluster has given no status, if it has not."""
+        asked_at = time.monotonic()
         try:
             self._client = self._client or self._resources.enter_context(Client(self._address, LOOK_S))
             status = self._client.status()
@@ -162,11 +166,11 @@ class Notifier:
                 self._see(lambda now: None)
                 return ""
             reason = str(error)
-            self._see(lambda now: self._notices.see_silence(reason, now))
+            self._see(lambda now: self._notices.see_silence(reason, now, now - asked_at))
             return reason
         self.job_status = job = latest_jobs(status).get(self._job)
         earlier = self._endings_in(self._client.directory.placement)
-        self._see(lambda now: self._notices.see_status(status, job, earlier, now))
+        self._see(lambda now: self._notices.see_status(status, job, earlier, now, now - asked_at))
         return ""
 
     def _was_ended_by_pool(self) -> bool:
