@@ -140,6 +140,7 @@ Each bug has [an entry of its own](bugs/INDEX.md), and designs that lost lie bes
 | [who-serves.md](who-serves.md) | Who serves, and how long a silence may last |
 | [pulses.md](pulses.md) | How is a silent fault noticed in 0.4 s, without evicting a busy worker? |
 | [excuses.md](excuses.md) | How is a busy worker told from a lost one? |
+| [patience.md](patience.md) | Can timeouts that follow mistakes replace the excuses? |
 | [cheap-installs.md](cheap-installs.md) | What does a new epoch leave alone? |
 | [an-epochs-second.md](an-epochs-second.md) | Where does an epoch's second go? |
 | [leadership.md](leadership.md) | Who leads |

@@ -89,7 +89,7 @@ That worker was tried again twice in that time, and lost its work again each tim
 | Comparing the ticks of the same moment only | On full cores the long turns come one after another, and a worker that waits for another is on time. |
 | Judging during a repair too | The standby of a lost worker may alone be busy, and one loss would hasten the next. |
 
-If most workers are starved, the calm ones still wait for them. A worker that first falls behind during a repair is excused until that has ended.
+If most workers are starved, the calm ones still wait for them. A worker that first fell behind during a repair was excused until that had ended, which [a later comparison](patience.md) changed.
 
 ## Wrong guesses
 

@@ -1,6 +1,6 @@
 # 7461: A starved machine is excused during the repair that its own return begins
 
-State: open. Harm: stops. Found by the tester of links, a model. It came with the excuses, after 0.7.0, and is what is left of [7160](7160-one-late-worker-holds-up-calm-ones.md).
+State: fixed. Harm: stops. Found by the tester of links, a model. It came with the excuses, after 0.7.0, and is what is left of [7160](7160-one-late-worker-holds-up-calm-ones.md).
 
 ## How it showed
 
@@ -25,10 +25,15 @@ The simulator shows it plainly. A machine returns from a pause, and then takes o
 The sums of lost ticks stand still during a repair. A worker's return begins a repair, which cannot end without that worker. If its sum is low at that moment, all of its excuses count.
 A trace of the second real run showed this after a change of scheduler: a worker with a sum of 2 was granted 18 of 18 ticks in every 2 s, and the others had lost none.
 
-## What might work
+## Fix
 
-Judging during every repair would let one loss hasten the next, as [the design](../excuses.md#a-worker-that-is-late-alone) says. Judging only the workers that the repair takes in was not tried.
+The sums now run during repairs too. Only a worker that may hold the only copy of something keeps all of its excuses, since nobody can go on without it. See [the comparison](../patience.md).
 
 ## Test
 
-`test_pulses.py::test_calm_workers_go_on_without_a_machine_that_is_late_once_it_has_returned` is an expected failure if the turn begins at once.
+Three tests in `test_pulses.py` have a worker fall behind in a repair: as it returns, as it joins, and after another worker's crash. `test_a_repair_waits_for_the_busy_worker_that_has_the_only_copies` has the exception.
+It replaces a test in which the repair waited for any busy worker, which was this bug.
+
+## Cost
+
+A newcomer that is silent for about 3 s while the others are calm now loses its work, and is tried again. At full width that befell one of eight new machines, which had 40% of its time stolen.

@@ -23,7 +23,12 @@ With turns of 9 s the move is right. With the shorter ones it saves no steps, an
 
 ## Fix
 
-There is none. The test of 7160 demands the eviction with turns of 1.9 s, so a fix has to settle that case first.
+There is none. A worker sends a heartbeat in every fourth of its own ticks, so one that runs a quarter of them seems silent.
+Sending them [by the clock](../heartbeats-by-the-clock.patch) cured the case with turns of 0.3 s. But real starved workers then passed for sound too, and held the alert up for 17 to 37 s ([the comparison](../patience.md)).
+Work costs no time in the simulator, so its late worker keeps up where a real one with so few turns would not.
+
+The test of 7160 demands the eviction with turns of 1.9 s, which delay every alert by that much. The guarantees already allow it, for a worker that is "much later than the other workers".
+We think that these cases are wrong, and that the move is right. The bug stays open until somebody else agrees.
 
 ## Test
 

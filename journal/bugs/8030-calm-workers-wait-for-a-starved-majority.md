@@ -12,7 +12,9 @@ A busy worker is excused while it has lost at most about twice the median worker
 
 ## Fix
 
-None was tried. The rule has to tell a starved majority from a cluster that is busy as a whole, which must keep its workers.
+There is none. The rule has to tell a starved majority from a cluster that is busy as a whole, which must keep its workers.
+[Timeouts that follow mistakes](../patience.md), with no excuses, were built and tried. With turns of 16 s they computed 20, 80 and 87% of the steps in place of 37, 24 and 18%. With turns of 3 s they computed fewer, and took up to 17 epochs.
+No rule for silence can be quick here. Three of five workers include both holders of some data, and a side that may itself be cut off waits for 16 s.
 
 ## Test
 

@@ -13,6 +13,8 @@ Since [the excuses](../excuses.md), a worker is spared only while it says that i
 ## Fix
 
 None was tried. The manual also promises that a paused worker is replaced after 0.4 s, and both cannot hold.
+No sentence of the manual promises the longer wait. [Timeouts that follow mistakes](../patience.md) would not bring it back either, since a stopped pulse moves work under them too.
+We think that this is intended. The bug stays open until somebody else agrees.
 
 ## Test
 

@@ -2,7 +2,7 @@
 
 This page is generated. [The README](README.md) explains it.
 
-## Open: 39
+## Open: 37
 
 | Number | Bug | Harm |
 |---|---|---|
@@ -19,7 +19,6 @@ This page is generated. [The README](README.md) explains it.
 | [4613](4613-workers-use-other-settings.md) | Workers use other settings | wrong |
 | [7320](7320-a-waiting-put-needs-the-gil-back.md) | A put that waits needs the GIL back from a thread without a core | promise |
 | [7460](7460-a-deep-foreign-queue-crowds-a-worker-out.md) | Another program's deep queue crowds a worker out | promise |
-| [7461](7461-a-starved-machine-is-excused-as-it-returns.md) | A starved machine is excused during the repair that its own return begins | stops |
 | [7481](7481-window-never-fills-on-a-slow-link.md) | A window or a spectrum never fills on a link that is too slow | promise |
 | [7531](7531-a-lone-busy-worker-that-keeps-up-loses-its-work.md) | A worker that alone is busy loses its work although it keeps up | slow |
 | [8014](8014-undecided-restart-hides-rows-unsaid.md) | An undecided restart of a recipe without states hides rows, and no result says why | promise |
@@ -37,7 +36,6 @@ This page is generated. [The README](README.md) explains it.
 | [8041](8041-lower-job-holds-every-thread.md) | Under a limit on threads, a lower job can keep a higher one's executor from loading | stops |
 | [8043](8043-deadline-misses-a-head-start.md) | A deadline does not count a head start's time | promise |
 | [8045](8045-full-load-was-never-carried.md) | The brief's full load was never carried | promise |
-| [8101](8101-two-machines-notice-a-silent-one-late.md) | On two machines, a silent one takes 2 s to notice | promise |
 | [8504](8504-member-never-returns-to-a-restarted-pool.md) | A running member never returns to a pool that is started again | stops |
 | [8505](8505-cut-off-machine-is-given-members.md) | A pool's machine that is cut off, but reaches the folder, is given new members | stops |
 | [8519](8519-dead-member-holds-the-next-pools-place.md) | Members of a lost allocation hold the next pool's places for ever | stops |
@@ -105,7 +103,7 @@ This page is generated. [The README](README.md) explains it.
 | [9105](9105-rooms-for-particles-exceed-the-worker.md) | The third priority that reads particles is refused on any worker | stops |
 | [9401](9401-old-state-goes-on-on-a-single-block.md) | An earlier release's state behind values for each block goes on on a single block | wrong |
 
-## Fixed: 1379
+## Fixed: 1382
 
 | Number | Bug | Harm |
 |---|---|---|
@@ -1321,6 +1319,7 @@ This page is generated. [The README](README.md) explains it.
 | [7411](7411-a-sum-of-a-transposed-view-overruns-put.md) | A rank's sum of a transposed view overruns `put` | promise |
 | [7412](7412-the-generator-gives-up-on-an-unconfirmed-submit.md) | The generator's analysts give up on a submit that a lost scheduler had listed | promise |
 | [7450](7450-plan-passes-static-arrays-that-the-bridge-refuses.md) | `plan` passes static arrays that the bridge refuses | stops |
+| [7461](7461-a-starved-machine-is-excused-as-it-returns.md) | A starved machine is excused during the repair that its own return begins | stops |
 | [7480](7480-lower-job-turns-sums-into-elements.md) | A lower job turns a higher one's sums into elements, and costs it steps | promise |
 | [7500](7500-a-thinned-alert-delays-elements.md) | An alert that reads every n-th step delays the other analyses | speed |
 | [7501](7501-lower-summaries-delay-a-higher-job.md) | A slow lower job that reads only summaries delays a higher job | promise |
@@ -1349,6 +1348,7 @@ This page is generated. [The README](README.md) explains it.
 | [8047](8047-recorder-falls-behind.md) | With many analyses and frequent legs, the recorder falls minutes behind | lost |
 | [8048](8048-fips-python-refuses-blake2.md) | A Python in FIPS mode refuses BLAKE2 | stops |
 | [8049](8049-old-chunks-are-planned-at-the-largest-size.md) | At the planned limit, a crash and a redistribution suspend an analysis | promise |
+| [8101](8101-two-machines-notice-a-silent-one-late.md) | On two machines, a silent one takes 2 s to notice | promise |
 | [8102](8102-a-healed-cut-stops-results.md) | After a cut has healed, results stop for 8 s | stops |
 | [8103](8103-a-retirement-leaves-one-copy.md) | A retirement leaves one copy beside a benched worker | lost |
 | [8201](8201-list-of-arrays-kills-the-simulation.md) | A list of arrays kills the simulation | stops |
@@ -1483,6 +1483,7 @@ This page is generated. [The README](README.md) explains it.
 | [10100](10100-a-capture-is-cut-short-for-good.md) | After SIGTERM a recorder cuts captures short for good | lost |
 | [10101](10101-a-folder-is-renamed-on-a-living-cluster.md) | A folder that is renamed between two runs of one cluster loses states | lost |
 | [10102](10102-a-pool-starts-a-worker-after-sigterm.md) | At a time limit a pool starts workers after its SIGTERM | lost |
+| [10250](10250-a-seal-benches-workers-for-a-second-of-silence.md) | Any seal benches the workers that have been silent for a second | stops |
 | [10350](10350-a-lower-jobs-hang-takes-a-higher-ones-room.md) | A lower job's hang moves ranks to where a higher job's particles have no room | promise |
 | [10400](10400-a-replacement-ousts-a-job-that-has-yet-to-start.md) | A replacement ousts a job that has yet to start in its run | promise |
 | [10401](10401-promised-sums-turn-into-elements.md) | Steps that were promised as sums are sent as elements | promise |

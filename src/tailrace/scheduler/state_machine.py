@@ -19,7 +19,7 @@ from tailrace.protocol.control.placement import Member, Placement
 from tailrace.protocol.control.progress_report import ProgressReport
 from tailrace.protocol.control.run_state import RunState
 from tailrace.protocol.control.status import LAST_COPIES, SchedulerStatistics
-from tailrace.protocol.lateness import Lateness
+from tailrace.protocol.lateness import Lateness, sole_holders
 from tailrace.protocol.state.legs import NO_LEG, Leg
 from tailrace.protocol.state_machine import Ending, Link, Machine, Message, Payload
 from tailrace.protocol.timeouts import TIMEOUTS
@@ -285,9 +285,11 @@ class Scheduler(Machine):
 
     def _hear_excuses(self) -> None:
         """No timeout runs against a worker in the ticks that it is too busy to run."""
-        members, late = self.placement.members, self.excuses
-        is_repairing = not (isinstance(self.phase, Running) and self.registry.admission.run_state.complete)
-        excuses = self.excuses = self._lateness.sift(self.excuses, members, is_repairing=is_repairing)
+        members, late, needed = self.placement.members, self.excuses, set[str]()
+        if late:
+            present = {member.id for member in members if self.membership.find(member.id)}
+            needed = sole_holders(self.absences.holders(self.placement), present)
+        excuses = self.excuses = self._lateness.sift(late, members, needed)
         self.membership.outages.put_off({n: late[n] for n in late.keys() - excuses.keys()}, self.ticks)
         if not excuses:
             return

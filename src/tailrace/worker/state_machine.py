@@ -13,7 +13,7 @@ from tailrace.protocol.control.placement import Member, Placement, Watermark
 from tailrace.protocol.control.progress_report import ContractSummary, ProgressReport
 from tailrace.protocol.control.run_state import RunState
 from tailrace.protocol.control.step_timings import TimingSummary
-from tailrace.protocol.lateness import Lateness
+from tailrace.protocol.lateness import Lateness, sole_holders
 from tailrace.protocol.state.legs import NO_LEG
 from tailrace.protocol.state_machine import TICK_S, Ending, Link, Machine, Message, Payload, Pulse
 from tailrace.protocol.timeouts import TIMEOUTS
@@ -279,18 +279,15 @@ class Store(Machine):
             has_scheduler=self._scheduler_link.is_answered,
             has_ranks=self.lobby.has_ranks or self._reachability.hears_ranks,
         )
-        pulses, leader = self._reachability.pulses, self.stand_in.leading.leader
-        pulses.watch(self.pulse_counts, leader)
-        missed_pulses = pulses.missed(leader) if self.view.complete_in else 0
-        self.stand_in.watch(self.view.placement, self._reachability.round_trip_ticks, missed_pulses)
         controls = self._control_links.attached.keys() & heard
         has_piece = any(map(self._ranks.owns, heard - controls))
+        pulses, leader = self._reachability.pulses, self.stand_in.leading.leader
+        pulses.watch(self.pulse_counts, leader, has_rank_beat=bool(controls))
+        missed_pulses = pulses.missed(leader) if self.view.complete_in else 0
+        self.stand_in.watch(self.view.placement, self._reachability.round_trip_ticks, missed_pulses)
         self._peers.watch_damage(self.hopeless_links)
         self._peers.excuse(self.waiting_links)
-        is_repairing = self.view.is_sealed or not self.view.run_state.complete
-        self.excuses = self._lateness.sift(
-            self.excuses, self.view.placement.members, is_repairing=is_repairing
-        )
+        self._sift_excuses()
         for link in self._peers.watch(heard, has_piece=has_piece, has_rank_beat=bool(controls)):
             self.hangup(link)
             self.closed(link, Ending.UNKNOWN)
@@ -306,6 +303,15 @@ class Store(Machine):
             self.pipelines.report_losses()
             for unreachable in self._control_links.upheld_complaints():
                 self._tell(unreachable.primary, unreachable, b"")
+
+    def _sift_excuses(self) -> None:
+        """A sealed worker does not know who is left, so the scheduler alone decides whom to wait for."""
+        placement, needed = self.view.placement, set[str]()
+        if self.view.is_sealed:
+            needed.update(self.excuses)
+        elif self.excuses and not self.view.run_state.complete:
+            needed = sole_holders(placement.former_holders, {member.id for member in placement.members})
+        self.excuses = self._lateness.sift(self.excuses, placement.members, needed)
 
     def publish(self) -> None:
         """The parts of `advance` that a step waits for. A shell may run them first, and send the messages."""

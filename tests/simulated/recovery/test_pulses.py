@@ -65,6 +65,31 @@ def test_a_stand_in_takes_over_almost_as_soon_if_the_scheduler_is_on_that_machin
     assert story.finish() == []
 
 
+@pytest.mark.parametrize("with_scheduler", [False, True])
+@pytest.mark.parametrize("is_cut", [False, True])
+@pytest.mark.parametrize("machine", range(2))
+@pytest.mark.parametrize("workers", [2, 4])
+def test_one_of_two_machines_is_missed_within_a_second(workers, machine, is_cut, with_scheduler):
+    story = settled_story(workers=workers, machines=2)
+    lost = on_machine(story, f"machine{machine}")
+    nodes = lost + [story.cluster.scheduler] * with_scheduler
+    if is_cut:
+        cut_off(story, nodes)
+    for node in nodes:
+        node.paused = not is_cut
+    assert goes_on_without(story, lost, 1 if with_scheduler else 0.8)
+    assert story.finish() == []
+
+
+@pytest.mark.parametrize("machine", range(2))
+def test_one_of_two_machines_that_hears_no_rank_either_does_not_take_over(machine):
+    story = settled_story(workers=4, machines=2)
+    lost = on_machine(story, f"machine{machine}")
+    story.world.cuts |= both_ways(lost, set(story.world.nodes.values()) - {*lost, story.world.files})
+    assert goes_on_without(story, lost, 0.8) and not story.scheduler.is_deposed
+    assert story.finish() == []
+
+
 def test_a_scheduler_that_pauses_for_a_second_is_not_replaced_while_every_worker_works():
     story = settled_story()
     story.cluster.scheduler.paused = True
@@ -106,9 +131,10 @@ def test_after_a_wrong_doubt_a_longer_stall_is_borne_for_a_while():
     assert goes_on_without(story, [starved], 0.5)
 
 
-def test_a_queue_in_front_of_every_machine_counts_against_nobody():
-    story = settled_story()
-    machines = [on_machine(story, f"machine{number}") for number in range(4)]
+@pytest.mark.parametrize("count", [2, 4])
+def test_a_queue_in_front_of_every_machine_counts_against_nobody(count):
+    story = settled_story(machines=count)
+    machines = [on_machine(story, f"machine{number}") for number in range(count)]
     for nodes in machines:
         cut_off(story, nodes)
     story.world.after(0.9, story.world.heal, set(story.world.cuts))
@@ -254,9 +280,10 @@ def test_one_long_turn_among_calm_workers_moves_no_work():
 
 
 @pytest.mark.parametrize("turn_s", [3, 9])
-def test_a_repair_waits_for_a_worker_that_alone_is_busy(turn_s):
+@pytest.mark.parametrize("way", [1, -1])
+def test_a_repair_waits_for_the_busy_worker_that_has_the_only_copies(turn_s, way):
     story = settled_story()
-    lost, busy, *_ = story.cluster.workers
+    lost, busy = (story.world.nodes[name] for name in min(story.scheduler.placement.pairs())[::way])
     story.world.kill(lost)
     keep_busy(story, [busy], turn_s, turn_s)
     while not story.scheduler.registry.admission.run_state.complete:
@@ -338,10 +365,7 @@ def test_calm_workers_go_on_without_a_machine_that_stays_seconds_late(workers, m
     assert story.finish() == []
 
 
-@pytest.mark.parametrize(
-    "calm_s",
-    [2, pytest.param(0, marks=pytest.mark.xfail(strict=True, raises=AssertionError, reason="bug 7461"))],
-)
+@pytest.mark.parametrize("calm_s", [0, 2])
 def test_calm_workers_go_on_without_a_machine_that_is_late_once_it_has_returned(calm_s):
     story = settled_story(workers=4, machines=2)
     late, scheduler = on_machine(story, "machine1"), story.scheduler
@@ -356,6 +380,32 @@ def test_calm_workers_go_on_without_a_machine_that_is_late_once_it_has_returned(
     keep_busy(story, late, 16, 16)
     computed = [result for result in story.results if result.step >= first and result.status == "ok"]
     assert len(computed) > 0.9 * (story.simulation.position - first)
+    assert story.finish() == []
+
+
+def share_computed_beside(story, late):
+    """Of the steps that are put while these workers take one turn of 16 s."""
+    first = story.simulation.position
+    keep_busy(story, late, 16, 16)
+    computed = [result for result in story.results if result.step >= first and result.status == "ok"]
+    return len(computed) / (story.simulation.position - first)
+
+
+def test_calm_workers_go_on_without_a_new_worker_that_is_late_from_its_first_epoch():
+    story = settled_story(workers=3, machines=3)
+    story.cluster.add_worker()
+    assert story.world.run(20, lambda: len(story.scheduler.placement.members) == 4)
+    assert share_computed_beside(story, story.cluster.workers[-1:]) > 0.9
+    assert story.finish() == []
+
+
+def test_calm_workers_go_on_without_one_that_falls_behind_in_a_repair_which_does_not_need_it():
+    story = settled_story()
+    lost = story.cluster.workers[0]
+    partners = {name for pair in story.scheduler.placement.pairs() if lost.name in pair for name in pair}
+    story.world.kill(lost)
+    late = next(node for node in story.cluster.workers if node.name not in partners)
+    assert share_computed_beside(story, [late]) > 0.9
     assert story.finish() == []
 
 

@@ -134,12 +134,12 @@ def test_a_retirement_leaves_two_machines_if_a_flapping_worker_is_the_second(
 
 
 class Sealed(Membership):
-    """Workers a, b and c serve, and have answered a seal."""
+    """These workers serve, and have answered a seal."""
 
-    def __init__(self):
+    def __init__(self, names="abc"):
         super().__init__()
-        self.placement = placed("abc")
-        for link, name in enumerate("abc"):
+        self.placement = placed(names)
+        for link, name in enumerate(names):
             self.add(
                 Worker(
                     link,
@@ -186,6 +186,29 @@ def test_a_silence_is_a_cut_after_the_timeout_and_three_round_trips_of_either_en
     membership.note(membership.find("a"), m.Reach(silent={"b": TIMEOUTS.uneasy}), TIMEOUTS.uneasy)
     membership.note(membership.find("b"), m.Reach(round_trip_ticks=round_trip_ticks), 0)
     assert [len(membership.overdue(membership.placement, ticks)) for ticks in (due - 1, due)] == [0, 2]
+
+
+def test_a_silence_ends_no_epoch_that_is_younger_than_the_timeout():
+    membership = Sealed()
+    membership.note(membership.find("a"), m.Reach(silent={"b": TIMEOUTS.uneasy}), 0)
+    membership.installed_at = 10
+    due = membership.installed_at + TIMEOUTS.suspect
+    assert [len(membership.overdue(membership.placement, ticks)) for ticks in (due - 1, due)] == [0, 2]
+
+
+@pytest.mark.parametrize(
+    ("silences", "serving"),
+    [
+        ({"a": {"b": TIMEOUTS.uneasy}}, "abcde"),
+        ({"a": {"b": TIMEOUTS.uneasy}, "d": {"e": TIMEOUTS.suspect}}, "abcd"),
+        ({"a": {"b": TIMEOUTS.uneasy, "c": TIMEOUTS.suspect}, "b": {"d": TIMEOUTS.uneasy}}, "bcde"),
+    ],
+)
+def test_a_short_silence_moves_work_only_beside_a_long_one_at_the_same_machine(silences, serving):
+    membership = Sealed("abcde")
+    for name, silent in silences.items():
+        membership.note(membership.find(name), m.Reach(silent=silent), 0)
+    assert membership.serving() == serving
 
 
 class Missing(Driver):

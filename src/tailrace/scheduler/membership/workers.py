@@ -165,6 +165,15 @@ class Membership:
                     cuts.add((name, peer))
         return cuts
 
+    def _borne_out_cuts(self, placement: Placement, ticks: int) -> set[Pair]:
+        """The cuts, and the shorter silences at their machines, which the same fault has probably caused."""
+        machines = {member.id: member.machine for member in placement.members}
+        cuts = self.cuts(placement, ticks, TIMEOUTS.suspect)
+        among_serving = (cut for cut in cuts | self._overdue if machines.keys() >= set(cut) - {""})
+        struck = {machines[name] for cut in among_serving for name in cut if name}
+        shorter = self.cuts(placement, ticks, TIMEOUTS.uneasy) - cuts
+        return cuts | {cut for cut in shorter if any(machines[name] in struck for name in cut)}
+
     def stopped(self, placement: Placement) -> set[str]:
         """The serving workers whose pulses have stopped, and that have not answered the scheduler since.
 
@@ -186,8 +195,8 @@ class Membership:
         return stopped if len({groups[name] for name in doubted}) == 1 < len(set(groups.values())) else set()
 
     def overdue(self, placement: Placement, ticks: int) -> list[Member]:
-        """The serving workers that have been out of touch with each other for too long."""
-        if not self._troubled:
+        """The serving workers that have been out of touch with each other for too long in this epoch."""
+        if not self._troubled or ticks - self.installed_at < TIMEOUTS.suspect:
             return []
         serving = {member.id: member for member in placement.members}
         cuts = (cut for cut in self.cuts(placement, ticks, TIMEOUTS.suspect) if serving.keys() >= set(cut))
@@ -254,7 +263,7 @@ class Membership:
         here = {name: worker for name, worker in self._by_id.items() if worker.report}
         for worker in here.values():
             self._note_damage(worker, ticks)
-        cuts, self.crowded = self.cuts(before, ticks, TIMEOUTS.uneasy), []
+        cuts, self.crowded = self._borne_out_cuts(before, ticks), []
         cuts |= self._cuts_at_slow_link(before)
         benched = self.benched(here, cuts, holders, before, ticks)
         if benched and not has_room(rest := [here[name].member for name in here if name not in benched]):
