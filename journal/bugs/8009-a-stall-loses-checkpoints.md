@@ -14,7 +14,7 @@ An analysis keeps its last two checkpoints. The scheduler pinned a save's one go
 
 The scheduler now says beforehand which checkpoints are wanted (`Cursor.wanted`): those that a save has found, and that the analysis has yet to reach. The coordinator keeps these in its watermark, however fast it passes them. They are let go when a save has ended with them.
 
-They also outlast a job that ends before that save.
+They also outlast a job that ends before that save. While saves fail, only one ended program keeps them, or each leg would add to them.
 
 The memory plan does not have these states. So an analysis keeps up to 32 as long as they take 8 MiB together, and otherwise two. Each save makes its latest checkpoint wanted whatever the room.
 An analysis that has no room for another waits for the save, as it does for the recording of its results.
@@ -23,7 +23,7 @@ Checkpoints are still passed over if they come faster than the recorder saves, a
 
 ## Test
 
-The four tests from `test_an_analysis_that_catches_up_at_once_keeps_the_checkpoints_that_the_others_have_saved` on, in `tests/simulated/jobs/test_recorders.py`.
+`test_an_analysis_that_catches_up_at_once_keeps_the_checkpoints_that_the_others_have_saved`, and the four tests of "those checkpoints", in `tests/simulated/jobs/test_recorders.py`.
 The expected failure demanded six states in the room for one, with no save until the analysis had passed them all. Its successor lets the recorder save meanwhile, and also demands that the room is kept.
 
 ## Cost

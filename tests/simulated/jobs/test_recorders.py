@@ -381,3 +381,27 @@ def test_a_state_is_resumed_elsewhere_if_one_workers_mount_hangs(tmp_path, monke
     campaign.propose(Edition(), resume=str(tmp_path), resumed_runs=[earlier.placement.run])
     second = Run(campaign.world, "second", 4, 1.0, follows=first.id)
     assert campaign.world.run(120, second.is_admitted)
+
+
+def test_ended_jobs_keep_no_more_of_those_checkpoints_the_longer_saves_fail(monkeypatch):
+    monkeypatch.setattr(snapshots, "WANTED_BYTES", 1)
+    campaign, kept = Campaign(0), []
+    world, campaign.world.task_s = campaign.world, 0.001
+    campaign.propose(Edition())
+    tell(campaign, Operator(world, Follow(recipe := max(campaign.editions), [recipe])))
+    for first_step in range(0, 64, 16):
+        run = Run(world, f"run{first_step}", first_step, 0.1, edges=[0, LENGTH], slots=64)
+        assert world.run(40, run.is_admitted)
+        world.hung.add(campaign.placement.fed()[-1].by_name()["total"].id)
+        run.stop = first_step + 6
+        run.put()
+        world.run(1)
+        tell(campaign, Operator(world, Pin(recipe)))
+        world.hung.clear()
+        run.stop = first_step + 16
+        run.put()
+        world.run(2)
+        run.end(killed=False)
+        assert world.run(20, lambda: not campaign._unfinished())
+        kept.append(len({state.id for state in campaign.placement.snapshots() if state.analysis == "total"}))
+    assert kept[-1] == kept[1]

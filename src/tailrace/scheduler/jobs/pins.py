@@ -104,6 +104,11 @@ class PinKeeper:
         an analysis has passed, which are about to be saved.
         """
         wanted, live = self._wanted.setdefault(version.id, {}), list(self._histories.live_pipelines(version))
+        ended = [job for job in self._histories.programs_of_line(version) if job.is_over]
+        # While saves fail, only one ended program keeps such states, or each leg would add to them.
+        for job in [job for job in ended if any(wanted.get(own.id) for own in job.pipelines)][:-1]:
+            for pipeline in job.pipelines:
+                wanted.pop(pipeline.id, None)
         marks: dict[int, set[int]] = {job.id: set() for job, _ in live}
         for job, pipeline in live:
             marks[job.id].update(mark.step for mark in self._histories.watermark(pipeline).checkpoints)
