@@ -103,7 +103,7 @@ This page is generated. [The README](README.md) explains it.
 | [9105](9105-rooms-for-particles-exceed-the-worker.md) | The third priority that reads particles is refused on any worker | stops |
 | [9401](9401-old-state-goes-on-on-a-single-block.md) | An earlier release's state behind values for each block goes on on a single block | wrong |
 
-## Fixed: 1382
+## Fixed: 1383
 
 | Number | Bug | Harm |
 |---|---|---|
@@ -1489,3 +1489,4 @@ This page is generated. [The README](README.md) explains it.
 | [10401](10401-promised-sums-turn-into-elements.md) | Steps that were promised as sums are sent as elements | promise |
 | [10402](10402-the-generator-forbids-a-streams-documented-end.md) | The generator forbids a stream's end behind a long cut | test |
 | [10450](10450-a-paused-watcher-tells-of-trouble.md) | A paused watcher tells of a stall or a lost cluster | promise |
+| [10500](10500-a-recorder-leaves-with-an-outdated-copy.md) | After SIGTERM a recorder leaves with an outdated copy of a capture | lost |

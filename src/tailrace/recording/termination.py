@@ -38,7 +38,7 @@ class Termination:
         self._was_requested_before_look = self._sigterm.has_come
 
     def follow(self, pipelines: Iterable[Pipeline], progress: RunProgress) -> None:
-        """Moves the goals. Settled ones stand, since the rows of skipped steps never end."""
+        """Moves the goals. Once settled, that for the rows stands, since those of skipped steps never end."""
         is_requested = self._was_requested_before_look
         self.is_held_by_run = is_requested and progress.may_offer_steps
         is_closing = is_requested and not progress.may_offer_steps
@@ -57,10 +57,9 @@ class Termination:
         if not self.is_urgent:
             return
         self.states = frozenset((own.id, way.watermark.state_version) for own, way in headways if own.past)
-        if was_settled and self.is_settled:
-            return
         for pipeline, (first, end, watermark, *_) in headways:
-            if first is not None and (committed := pipeline.steps.between(first, min(watermark.step, end))):
+            committed = () if first is None else pipeline.steps.between(first, min(watermark.step, end))
+            if committed and not (was_settled and self.is_settled):
                 self.last_results[pipeline.id] = committed[-1]
             if watermark.capture_index and not pipeline.readers:
                 whole = (

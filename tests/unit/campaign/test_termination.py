@@ -47,3 +47,19 @@ def test_saves_are_urgent_while_all_workers_retire_even_without_a_signal():
     for is_retiring in (False, True, False):
         termination.follow([PIPELINE], progress_at(5, not is_retiring, False, is_retiring))
         assert termination.is_urgent == is_retiring and not termination.is_settled
+
+
+def test_a_growing_capture_becomes_a_goal_when_the_run_ends_after_the_goals_have_settled():
+    termination = Termination(sigterm := Sigterm())
+    sigterm.has_come, event = True, SimpleNamespace(step=2, owed=100)
+    headway = Headway(0, FOREVER, Watermark(9, capture_index=SimpleNamespace(events=[event])), False, False)
+
+    def goals(has_ended):
+        progress = SimpleNamespace(may_offer_steps=False, is_retiring=True, run="run", of=lambda _: headway)
+        progress.has_ended = lambda _: has_ended
+        termination.begin_look()
+        termination.follow([PIPELINE], progress)
+        return termination.is_settled, termination.growing, termination.last_captures
+
+    assert goals(has_ended=False) == (True, {PIPELINE.id: [event]}, {PIPELINE.id: -1})
+    assert goals(has_ended=True) == (True, {}, {PIPELINE.id: event.step})
