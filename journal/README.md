@@ -118,6 +118,7 @@ Each bug has [an entry of its own](bugs/INDEX.md), and designs that lost lie bes
 | [crowds.md](crowds.md) | What do a hundred small jobs cost, and why were equal workers called slow? |
 | [hung-or-long.md](hung-or-long.md) | Is a task hung, or only long? |
 | [stragglers.md](stragglers.md) | One rule for slow and hung workers |
+| [calling-back.md](calling-back.md) | How does a worker stop a step that is already in the ranks' sockets? |
 | [slow-machines.md](slow-machines.md) | Relieving any number of slow machines, each as a whole, and only if they cause skips |
 | [capacity.md](capacity.md) | How do ranks leave a slow worker, and why is a failover not local? |
 | [provisional-steps.md](provisional-steps.md) | Skipping a step whose particles find no room |

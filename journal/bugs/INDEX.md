@@ -103,7 +103,7 @@ This page is generated. [The README](README.md) explains it.
 | [9105](9105-rooms-for-particles-exceed-the-worker.md) | The third priority that reads particles is refused on any worker | stops |
 | [9401](9401-old-state-goes-on-on-a-single-block.md) | An earlier release's state behind values for each block goes on on a single block | wrong |
 
-## Fixed: 1383
+## Fixed: 1387
 
 | Number | Bug | Harm |
 |---|---|---|
@@ -1477,6 +1477,10 @@ This page is generated. [The README](README.md) explains it.
 | [9960](9960-no-stand-in-before-the-first-heartbeat.md) | A scheduler that is lost before its first heartbeat is never replaced | stops |
 | [9961](9961-a-stale-vacancy-replaces-a-sound-scheduler.md) | A stand-in replaces a sound scheduler as its worker returns from a cut | promise |
 | [9965](9965-a-sound-state-starts-afresh-for-an-undivided-axis.md) | A sound state starts afresh for an axis that no run divides | lost |
+| [10000](10000-a-second-alert-skips-for-a-lower-flood.md) | A second alert skips nearly every step because of a lower job | untold |
+| [10001](10001-static-arrays-wait-behind-a-lower-flood.md) | The top job's static arrays wait behind a lower flood | untold |
+| [10002](10002-a-higher-flood-starves-second-copies.md) | Beside a higher flood, a lower job's second copies never move | stops |
+| [10003](10003-a-top-job-with-a-lag-skips-for-a-lower-flood.md) | A top job with a lag skips most steps because of a lower flood | promise |
 | [10050](10050-notify-calls-an-alert-on-a-spectrum-blind.md) | `--notify` calls a sound alert on a spectrum blind | untold |
 | [10051](10051-notify-is-silent-about-results-that-it-missed.md) | `--notify` is silent about results that it has missed | untold |
 | [10052](10052-the-engine-invents-a-time.md) | The engine gives a step without `time` its number, among true times | wrong |

@@ -81,7 +81,7 @@ class Story:
     def submit(self, job, analysis, **options):
         submitter = self.cluster.submit(job, SIZE, (analysis,), **options)
         assert self.world.run(20, lambda: submitter.done)
-        assert not submitter.refusal
+        assert not submitter.refusal, submitter.refusal
         return self.cluster.read(job, (analysis,))[0]
 
     def primary(self, rank):

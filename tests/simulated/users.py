@@ -174,6 +174,10 @@ def job_spec(size, names):
         analyses["alternate"] = x[:, ::2].sum(axis=1)
     if "most" in names:
         analyses["most"] = x[:, ::2].sum(axis=1) + x[:, 1::4].sum(axis=1)
+    if "long-lag" in names:
+        analyses["long-lag"] = (x[:, ::40] * x[:, ::40].lag(20)).sum(axis=1)
+    if "masked" in names:
+        analyses["masked"] = (x[:, ::40].max(axis=1, keepdims=True) * abs(x[:, :1] - mesh)).max(axis=1)
     if "tail" in names:  # It needs a second rank.
         analyses["tail"] = x[:, length(0) :].sum(axis=1)
     if "even" in names:  # Only "even" reads rank 0, so on odd steps that rank sends just the time.

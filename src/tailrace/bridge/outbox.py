@@ -70,6 +70,11 @@ class OutboxEntry:
         return self.receipt is not None and self.receipt.verdict == "pending"
 
     @property
+    def is_small(self) -> bool:
+        """Whether it has elements outside the slots."""
+        return self.buffer_bytes > 0 and not (self.takes_slot or self.takes_part)
+
+    @property
     def size_bytes(self) -> int:
         return sum(len(payload) for _, payload in (self.copies or {}).values())
 

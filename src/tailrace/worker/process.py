@@ -63,7 +63,6 @@ from tailrace.protocol.wire.messages import (
     Kind,
     Leading,
     Padding,
-    PeerChannel,
     Poll,
     Probe,
     RankStatus,
@@ -393,7 +392,7 @@ class _StoreShell(Shell[Store]):
         elif isinstance(message, Probe) and self.machine.is_summoned_by(message):
             self._locator.hear_of(message.scheduler)
             self.follow_contact()
-        if isinstance(message, Hello) and message.channel is PeerChannel.TILES:
+        if isinstance(message, Hello) and message.channel.has_grants:
             self.connections[link].use_grants(self._intake.hear_request)
         elif isinstance(message, Attach) and not message.bulk:
             self.connections[link].make_control_link()
@@ -492,7 +491,7 @@ class _StoreShell(Shell[Store]):
         elif isinstance(message, Blob | ItemCopy | StateCopies) and self._may_lend(payload):
             to.may_lend = self._may_lend
             to.send(message, payload)
-        elif isinstance(message, Hello) and message.channel is PeerChannel.TILES:
+        elif isinstance(message, Hello) and message.channel.has_grants:
             to.use_grants(self._intake.hear_request)
             to.send(message)
         elif isinstance(message, Order):
@@ -561,6 +560,7 @@ class _StoreShell(Shell[Store]):
         self._has_stirred = False
         for connection in self.connections.values() if self.pump.is_busy else ():
             connection.count_pumped()
+        self._intake.grants.is_repairing = not self.machine.view.run_state.complete
         self._intake.tick()
         self._intake.limit_windows(self._link_timer.bytes_per_s)
         self._step_timer.tick(time.monotonic(), self.machine.view)

@@ -4,6 +4,7 @@ All of a store's parts read it. Only the store itself changes it, by `follow`, `
 """
 
 from collections.abc import Callable, Iterable, Mapping
+from math import inf
 from operator import attrgetter
 from typing import NamedTuple, TypeAlias
 
@@ -124,12 +125,14 @@ class View:
             ],
         )
         """While these stay the same, so does each rank's contract."""
-        waiting = {analysis.priority for analysis in self.fed if analysis.spec.reads_elements}
+        waiting = (analysis.priority for analysis in self.fed if analysis.spec.reads_elements)
+        self.top_of_elements = max(waiting, default=-inf)
+        """The highest priority that reads elements."""
         self.summary_readers = {
             analysis.pipeline.id
             for analysis in self.fed
             if (spec := analysis.spec).program.is_built_in and spec.reads.forms and not spec.reads_elements
-            if analysis.priority >= max(waiting, default=analysis.priority)
+            if analysis.priority >= self.top_of_elements
         }
         """Those that elements wait for: they read only summaries, run no analyst's code, and are no lower."""
         replacements = {job.replaces: job for job in placement.fed()}
@@ -142,6 +145,7 @@ class View:
         self._run_of = {pipeline.id: job.run for job in placement.jobs for pipeline in job.pipelines}
         self._of_other_runs = {pipeline for pipeline, run in self._run_of.items() if run != placement.run}
         self._static_revisions = {job.static_step: job.revision for job in placement.running()}
+        self._static_priorities = {job.static_step: job.priority for job in placement.running()}
         self._revisions = {
             pipeline.id: job.revision for job in placement.running() for pipeline in job.pipelines
         }
@@ -192,7 +196,9 @@ class View:
         return self.ranks_of(pipeline) + [COORDINATOR] * (pipeline.coordinators[0] == self.me)
 
     def priority_of(self, key: Key) -> int:
-        """The highest among a tile's readers."""
+        """The highest among a tile's readers. A tile of static arrays names none, and has its job's."""
+        if key.step in self._static_priorities:
+            return self._static_priorities[key.step]
         analyses = self.analyses
         return max((analyses[reader].priority for reader in key.readers if reader in analyses), default=0)
 

@@ -237,6 +237,17 @@ def test_copies_from_other_workers_share_the_budget_with_the_ranks():
     assert path.last_finished_at(path.ranks + path.workers) - began_at < 1.15 * 0.8
 
 
+@pytest.mark.parametrize(("is_repairing", "least", "most"), [(True, 0.1, 0.3), (False, 0, 0.01)])
+def test_copies_get_a_share_beside_a_higher_flood_while_they_repair_the_cluster(is_repairing, least, most):
+    path = Path(10e6, [1] * 4, 80_000_000, workers=1)
+    path.grants.is_repairing = is_repairing
+    path.put(20_000_000, path.ranks + path.workers)
+    path.run(3)
+    assert least <= path.workers[0].taken_bytes / (3 * path.bytes_per_s) < most
+    assert sum(link.taken_bytes for link in path.ranks + path.workers) > 0.9 * 3 * path.bytes_per_s
+    assert path.longest_queue_s < SHORT_QUEUE_S
+
+
 def test_a_worker_with_a_slow_link_is_granted_no_more_for_the_ranks_being_fast():
     """Whatever it is granted would lie in the queue of its own link, in front of its heartbeats."""
     path = Path(1e9, [0] * 16, 800_000_000, workers=1)

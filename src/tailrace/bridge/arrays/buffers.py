@@ -43,9 +43,10 @@ from tailrace.simd import _native
 SPARE_SHARE, MOST_SPARE_BYTES = 1 / 64, 1 << 20
 """New buffers have this much to spare, so that they are not all replaced when a small job begins."""
 SMALL_SHARE, SMALL_STEPS = 1 / 16, 3
-"""While all slots are taken, this many steps that need no more than this share of one get their own memory.
+"""While all slots are taken, a step that needs no more than this share of one gets its own memory.
 
-So a higher priority that reads little goes on while a slow link drains the large pieces of a lower one.
+There is room for this many of that size, or for more smaller ones. So a higher priority that reads little
+goes on while a slow link drains the large pieces of a lower one.
 """
 NEAR_STEPS, LATE_BYTES = 4, 4 << 20
 """A promised step of less than this size gets its buffer only once it is among the next few.
@@ -202,12 +203,12 @@ class Buffers:
         promise: Promise | None = None,
         *,
         has_slot: bool = True,
-        may_be_small: bool = False,
+        small_room_bytes: float = 0,
         takes_part: bool = False,
     ) -> bool:
         """Whether the step now has a buffer for these pipelines. If not, it keeps any that it had.
 
-        Without a free slot, only a step that sends no elements gets one, or few if it `may_be_small`.
+        Without a free slot, only a step gets one that sends no elements, or at most `small_room_bytes`.
         One that `takes_part` needs no slot of its own: see `fits_part`.
         """
         held = self.reserved.get(step)
@@ -217,7 +218,8 @@ class Buffers:
             return False
         if promise and not promise.allows(cut):
             return False
-        is_small = may_be_small and not cut.particles and cut.size_bytes <= SMALL_SHARE * self.pool.size_bytes
+        most_small_bytes = min(small_room_bytes, SMALL_SHARE * self.pool.size_bytes)
+        is_small = not cut.particles and 0 < cut.size_bytes <= most_small_bytes
         if (takes_slot := cut.takes_slot and not (is_small or takes_part)) and not has_slot:
             return False
         if (aside := self._aside_for(cut, readers, held)) is None:

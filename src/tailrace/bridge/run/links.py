@@ -50,7 +50,7 @@ class Links:
         """In the order in which they were dialled."""
         self._bulk_is_open = False
         self._lane_of: dict[int, int] = {}
-        """By pipeline. Lane 0 is `bulk`."""
+        """By pipeline, and by the negative step of each job's static arrays. Lane 0 is `bulk`."""
         self._lanes: list[Link] = []
         """The links of the further lanes."""
         self._open_lanes: dict[int, Link] = {}
@@ -154,7 +154,7 @@ class Links:
         """Returns whether the assignment is that of the present primary."""
         if assignment.epoch != self.epoch or not self.is_primary(link):
             return False
-        self._lane_of = _lanes_by_pipeline(assignment.clauses)
+        self._lane_of = _choose_lanes(assignment.clauses)
         if link != self.primary:  # Whatever stalled the old control link will have stalled the bulk link too.
             self._drop_bulk()
             self.primary, self._disconnected = link, False
@@ -188,7 +188,8 @@ class Links:
         if not beat.stale:
             self._stale_ticks = 0
         if link == self.primary:
-            self.silent_ticks = self._open_complaints = 0
+            if len(self._open_lanes) == len(self._lanes):  # It does not miss a lane that it has never heard.
+                self.silent_ticks = self._open_complaints = 0
             if not beat.is_halted:
                 self.halted_ticks = 0
         elif self._open_complaints:
@@ -287,9 +288,11 @@ class Links:
         """The link on which `ship` sends the message, or 0 if that is missing."""
         if _is_urgent(message):
             return self.primary or 0
-        readers = message.key.readers if isinstance(message, m.TileCopy) else ()
+        readers = (
+            (message.key.readers or [min(0, message.key.step)]) if isinstance(message, m.TileCopy) else ()
+        )
         lane = max((self._lane_of.get(pipeline, 0) for pipeline in readers), default=0)
-        return self._open_lanes.get(lane, self.bulk or 0)
+        return self._lanes[lane - 1] if 0 < lane <= len(self._lanes) else self.bulk or 0
 
     def answered(self, link: Link, got: m.Got) -> None:
         """The primary ends its answer to an offer with a `Got`. On the control link that is an empty one."""
@@ -349,11 +352,16 @@ class Links:
         self.bulk, self._bulk_is_open, self._lanes, self._open_lanes = None, False, [], {}
 
 
-def _lanes_by_pipeline(clauses: Sequence[Clause]) -> dict[int, int]:
+def _choose_lanes(clauses: Sequence[Clause]) -> dict[int, int]:
     """The highest priorities that read elements get a lane each, and the rest share lane 0."""
     bulky = [clause for clause in clauses if not all(read.is_tiny for read in clause.reads)]
     highest = sorted({clause.priority for clause in bulky})[-LANES:]
-    return {clause.pipeline: highest.index(clause.priority) for clause in bulky if clause.priority in highest}
+    return {
+        reader: highest.index(clause.priority)
+        for clause in bulky
+        if clause.priority in highest
+        for reader in (clause.pipeline, clause.static_step)
+    }
 
 
 def _is_urgent(message: Message) -> bool:

@@ -249,6 +249,13 @@ class RunSession:
         else:
             self._make_room(outbox.held(), room.steps)
             self._make_room(outbox.in_slots(or_parts=True), room.slots)
+            self._hand_over_small_lags()
+
+    def _hand_over_small_lags(self) -> None:
+        """There is room for only a few steps outside the slots, so the rank keeps none of them for a lag."""
+        entries, uncommitted = self._outbox.entries, self.schedule.uncommitted
+        lags = (step for step in self.schedule.leased if step in entries and step not in uncommitted)
+        self._outbox.replicate([step for step in lags if entries[step].is_small])
 
     def send_ahead(self, step: int) -> bool:
         """Sends the step without the rank's report, and returns whether it did.

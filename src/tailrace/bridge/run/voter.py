@@ -13,7 +13,7 @@ shows which of those the primary has voted for, and frees the others.
 from collections.abc import Sequence
 from typing import NamedTuple
 
-from tailrace.bridge.arrays.buffers import LATE_BYTES, SMALL_STEPS, Buffers, Promise
+from tailrace.bridge.arrays.buffers import LATE_BYTES, SMALL_SHARE, SMALL_STEPS, Buffers, Promise, Reservation
 from tailrace.bridge.outbox import Outbox, OutboxEntry
 from tailrace.protocol.control.jobs import MOST_STEPS
 from tailrace.protocol.control.run_state import Offer, Schedule
@@ -68,12 +68,16 @@ class Voter:
         for offer in offers:
             if offer.step < position or offer.step in waiting or self._has_voted_for(offer):
                 continue
-            if offer.revision > buffers.revision or (offer.gives_way and self._is_behind(offer)):
+            if offer.revision > buffers.revision:
                 waiting.add(offer.step)
                 continue
             held = buffers.reserved.get(offer.step)
             readers = frozenset(offer.readers).union(held.readers if held else ())
-            needs_slot = not (held and held.entry.takes_slot) and buffers.may_take_slot(readers)
+            # The slots may be full of a lower priority's steps, so it can still have a small buffer.
+            is_behind = offer.gives_way and self._is_behind(offer)
+            needs_slot = not (is_behind or (held and held.entry.takes_slot)) and buffers.may_take_slot(
+                readers
+            )
             takes_part = False
             if needs_slot and slots <= 1 and not (held and held.entry.takes_part):
                 was_split = buffers.parts is not None
@@ -82,14 +86,15 @@ class Voter:
                 needs_slot = not (takes_part and was_split)
             steps, slots = steps - (held is None), slots - needs_slot
             its_promise = promise if offer.step == position else None
-            has_slot = not needs_slot or slots >= 0 or slots + self._slots_below(offer) >= 0
-            may_be_small = not has_slot and self._small_steps() < SMALL_STEPS
+            has_slot = not is_behind and (
+                not needs_slot or slots >= 0 or slots + self._slots_below(offer) >= 0
+            )
             if (held or steps >= 0) and buffers.reserve(
                 offer.step,
                 readers,
                 its_promise,
                 has_slot=has_slot,
-                may_be_small=may_be_small,
+                small_room_bytes=0 if has_slot else self._small_room_bytes(offer, held),
                 takes_part=takes_part,
             ):
                 self._promised[offer.step] = readers
@@ -182,9 +187,14 @@ class Voter:
         entries = [*self._outbox.entries.values(), *(held.entry for held in self._buffers.reserved.values())]
         return [entry for entry in entries if entry.buffer_bytes > 0 and entry.copies != {}]
 
-    def _small_steps(self) -> int:
-        """How many steps hold elements outside the slots."""
-        return sum(not (entry.takes_slot or entry.takes_part) for entry in self._holding())
+    def _small_room_bytes(self, offer: Offer, held: Reservation | None) -> float:
+        """What is left for elements outside the slots, if the step gives up what it has `held`.
+
+        An offer that gives way leaves half of that room to the higher priorities.
+        """
+        small = (entry for entry in self._holding() if entry.is_small and not (held and entry is held.entry))
+        taken_bytes = sum(entry.buffer_bytes for entry in small)
+        return SMALL_STEPS * SMALL_SHARE * self._buffers.pool.size_bytes / (1 + offer.gives_way) - taken_bytes
 
     def _moving_steps(self) -> int:
         """How many steps in slots are on their way to the workers, not counting the latest."""

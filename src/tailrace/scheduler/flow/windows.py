@@ -61,7 +61,8 @@ def levels(
             own_ahead = min(own_ahead, max(MIN_AHEAD + 1, budget.credits // 2))
         if (span := max(pipeline.span for pipeline in pipelines)) > 1:
             limit = max(limit, span + own_ahead)
-        found.append(Level(priority, pipelines, limit, own_ahead, bool(found) and priority != on_ranks))
+        gives_way = bool(found) and priority in bulky and priority != on_ranks
+        found.append(Level(priority, pipelines, limit, own_ahead, gives_way))
     return found
 
 

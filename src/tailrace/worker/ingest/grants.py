@@ -5,6 +5,9 @@ dropped. So a worker grants only as much as keeps the path full (`budget.py`), h
 then earliest step. A sender asks by beginning a payload, and obeys the grant in the latest header that has
 come back. Nothing else limits a link but TCP itself.
 
+Copies that repair the cluster after a change of workers cannot wait for a higher priority, which may never
+leave a gap. Until the repair is over, each link from a worker first gets as much as one such rank.
+
 Ranks are **free** of grants while a whole step comes quickly, since asking would then only cost time.
 """
 
@@ -74,6 +77,7 @@ class Grants:
     def __init__(self, clock: Callable[[], float], working_s: Callable[[], float]) -> None:
         """`working_s` totals the time in which bytes waited for this worker, and not for the network."""
         self.is_free = False
+        self.is_repairing = False
         self.budget = PathBudget(clock)
         self._clock, self._working_s = clock, working_s
         self._ranks: set[Sender] = set()
@@ -212,7 +216,9 @@ class Grants:
         at_once = round(AT_ONCE * self.budget.round_trip_s / LEAST_ROUND_TRIP_S)
         equals = sum(sender.turn.priority == senders[0].turn.priority for sender in senders[:at_once])
         equal_bytes = max(LEAST_GRANT_BYTES, budget_bytes // equals)
-        for sender in senders:
+        repairs = [sender for sender in senders if sender in self._workers] if self.is_repairing else []
+        repair_bytes = max(LEAST_GRANT_BYTES, budget_bytes // (equals + len(repairs)))
+        for number, sender in enumerate(repairs + senders):
             if growing and sender.turn.priority == growing.priority and sender.turn.step > growing.step >= 0:
                 return
             own, wanted_bytes = self._requests[sender], sender.asked_bytes
@@ -220,6 +226,7 @@ class Grants:
                 sender in self._workers
             ):  # It may have many payloads waiting, of which only the first has asked.
                 share_bytes = FIRST_COPY_BYTES + int(own.recent_bytes)
+                share_bytes = min(share_bytes, repair_bytes) if number < len(repairs) else share_bytes
                 wanted_bytes += int(own.recent_bytes)
             else:
                 share_bytes = equal_bytes + (int(2 * own.recent_bytes) if _place(sender) < last else 0)
@@ -235,7 +242,8 @@ class Grants:
                 own.granted_bytes, own.timed = start + size_bytes, own.timed or (start, now)
                 own.moved_at, own.began_at = now, min(own.began_at, now)
                 sender.grant(own.granted_bytes)
-            if own.granted_bytes < sender.asked_bytes and now - own.began_at < patience_s:
+            is_growing = own.granted_bytes < sender.asked_bytes and now - own.began_at < patience_s
+            if is_growing and number >= len(repairs):
                 growing = sender.turn
 
     def _set_free(self, is_free: bool) -> None:

@@ -406,7 +406,8 @@ class Replicas:
 
     def _link_for(self, item: Item, worker: int) -> Link:
         if isinstance(item.copy, TileCopy) and not item.copy.is_summary:
-            return self._peers.link_on(worker, PeerChannel.TILES)
+            is_lower = self._view.priority_of(item.copy.key) < self._view.top_of_elements
+            return self._peers.link_on(worker, PeerChannel.LOWER_TILES if is_lower else PeerChannel.TILES)
         return self._peers.link(worker, max(item.parts, key=len))
 
     def _send_states(

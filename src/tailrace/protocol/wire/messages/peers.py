@@ -21,7 +21,13 @@ class PeerChannel(IntEnum):
     RESULTS = 1
     """The large things that a commit waits for, such as partial results and states."""
     TILES = 2
-    """The second copies of the simulation's elements."""
+    """The second copies of the simulation's elements, for the highest priority that reads any."""
+    LOWER_TILES = 3
+    """Those for the others."""
+
+    @property
+    def has_grants(self) -> bool:
+        return self in (PeerChannel.TILES, PeerChannel.LOWER_TILES)
 
 
 class Hello(Message):
