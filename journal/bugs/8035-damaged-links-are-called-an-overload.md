@@ -1,6 +1,6 @@
 # 8035: Damage on all the ranks' links gives no result, and the status blames an overload
 
-State: open. Harm: promise. Found by the tester of memory, a model.
+State: fixed. Harm: promise. Found by the tester of memory, a model.
 
 ## How it showed
 
@@ -12,8 +12,9 @@ With a flipped bit in each 500 kB, and pieces of 2 MB, no result came in 80 step
 
 ## Fix
 
-None was tried. A rank whose every try is damaged could be named, as a silent one is. Smaller pieces on a retry might also get through.
+A worker tells the status which ranks' pieces have come damaged on every try, and the status names those ranks and the damage before any other cause. It did so in three of three runs of the tester's case.
+There is still no result, since the rank is cut off from every worker, as the guarantees define it. Smaller pieces on a retry might get through, and were not tried.
 
 ## Test
 
-`tests/known/cases/damage_is_called_an_overload.py` is an expected failure.
+`test_a_link_that_damages_every_try_is_not_called_slow` in `tests/unit/client/test_diagnosis.py`, and the last test of `tests/simulated/recovery/test_evidence.py`.

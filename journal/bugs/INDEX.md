@@ -2,7 +2,7 @@
 
 This page is generated. [The README](README.md) explains it.
 
-## Open: 37
+## Open: 36
 
 | Number | Bug | Harm |
 |---|---|---|
@@ -31,7 +31,6 @@ This page is generated. [The README](README.md) explains it.
 | [8030](8030-calm-workers-wait-for-a-starved-majority.md) | If most workers are starved, the calm ones wait for them | stops |
 | [8032](8032-lately-busy-worker-loses-its-work-in-a-pause.md) | A worker that was busy and then pauses for 3 s loses its work | promise |
 | [8034](8034-slow-summaries-delay-elements.md) | A slow reader of summaries delays other jobs' elements | promise |
-| [8035](8035-damaged-links-are-called-an-overload.md) | Damage on all the ranks' links gives no result, and the status blames an overload | promise |
 | [8039](8039-long-analysis-delays-its-engine.md) | A long built-in analysis delays its neighbours for its first two steps | promise |
 | [8041](8041-lower-job-holds-every-thread.md) | Under a limit on threads, a lower job can keep a higher one's executor from loading | stops |
 | [8043](8043-deadline-misses-a-head-start.md) | A deadline does not count a head start's time | promise |
@@ -103,7 +102,7 @@ This page is generated. [The README](README.md) explains it.
 | [9105](9105-rooms-for-particles-exceed-the-worker.md) | The third priority that reads particles is refused on any worker | stops |
 | [9401](9401-old-state-goes-on-on-a-single-block.md) | An earlier release's state behind values for each block goes on on a single block | wrong |
 
-## Fixed: 1387
+## Fixed: 1388
 
 | Number | Bug | Harm |
 |---|---|---|
@@ -1340,6 +1339,7 @@ This page is generated. [The README](README.md) explains it.
 | [8022](8022-a-faulty-replacement-between-runs-wins.md) | A replacement that raises wins if it comes between two runs | stops |
 | [8027](8027-killed-schedulers-cancel-an-innocent-job.md) | Four killed schedulers get an innocent job cancelled | lost |
 | [8031](8031-balance-moves-ranks-off-equal-workers.md) | The balance moves ranks off workers that are as good as the others | promise |
+| [8035](8035-damaged-links-are-called-an-overload.md) | Damage on all the ranks' links gives no result, and the status blames an overload | promise |
 | [8036](8036-many-blocks-overrun-put.md) | Many blocks overrun the bound on `put` | promise |
 | [8037](8037-a-used-process-fails-steps-for-memory.md) | A used process fails accepted steps that a new one would finish | lost |
 | [8040](8040-a-worker-passes-its-planned-limit.md) | A worker passes its planned limit while the translator runs | promise |

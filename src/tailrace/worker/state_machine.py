@@ -560,6 +560,7 @@ class Store(Machine):
             version=self.view.placement.version,
             stale=self._scheduler_link.stale_ticks > TIMEOUTS.retry,
             silent_ranks=self._ranks.silent(),
+            garbled_ranks=self._ranks.on_bulk_links(self.hopeless_links),
             checkpoint=self._timestamps.latest_checkpoint,
             heard_leader=self.stand_in.heard_leader,
             hears_ranks=self._reachability.hears_ranks,

@@ -350,3 +350,9 @@ def test_the_death_of_ranks_is_noticed_although_they_held_the_gil_while_their_wo
     for node in story.simulation.nodes:
         world.kill(node)
     assert world.run(LONG_S, lambda: story.aborted)
+
+
+def test_a_worker_tells_the_status_whose_pieces_come_damaged_on_every_try():
+    store = Story().primary(1).machine
+    store.hopeless_links = {link for link, attach in store._ranks._bulk.items() if attach.rank == 1}
+    assert store._stats(m.Probe()).garbled_ranks == [1]

@@ -113,6 +113,12 @@ def test_of_a_full_link_and_slow_tasks_the_slower_is_named(step_bytes, advice):
     assert diagnose(ONE, SLOW | {"step_bytes": step_bytes}, FULL_LINK).advice.startswith(advice)
 
 
+def test_a_link_that_damages_every_try_is_not_called_slow():
+    found = diagnose(ONE, link=FULL_LINK | {"garbled_ranks": [31, 55]})
+    assert found.finding.endswith("damages every try from rank 31 and 1 more to worker cn7:1.")
+    assert "cables" in found.advice
+
+
 def test_a_long_backlog_is_reported_even_without_a_cause():
     found = diagnose(behind=50)
     assert "50 steps behind" in found.finding and (found.worker, found.advice) == ("", "")

@@ -88,7 +88,7 @@ class Measurements:
         if not behind or not run_state.is_open:
             return None
         job, pipeline, steps = max(behind, key=lambda late: self._load(late[1]))
-        if cause := self._slow_link(self._load(pipeline)):
+        if cause := self._damage() or self._slow_link(self._load(pipeline)):
             job, pipeline, steps = max(behind, key=lambda late: self._bytes_per_s(late[1]))
         else:
             cause = self._long_step(pipeline) or self._slow_tasks(pipeline) or self._slow_last_step(pipeline)
@@ -205,6 +205,17 @@ class Measurements:
         return own.receiving_share * max(
             1.0, max(needs_bytes_per_s, default=0) / max(1.0, own.received_bytes_per_s)
         )
+
+    def _damage(self) -> _Cause | None:
+        """A link that is busy with tries that all fail would otherwise pass for a slow one."""
+        for worker, own in self._workers.items():
+            if ranks := own.garbled_ranks:
+                others = f" and {len(ranks) - 1} more" if len(ranks) > 1 else ""
+                finding = f"The network damages every try from rank {ranks[0]}{others} to worker {worker}."
+                return _Cause(
+                    worker, finding, "Have the cables, cards and switch ports between them checked."
+                )
+        return None
 
     def _slow_link(self, tasks_load: float) -> _Cause | None:
         shares = {name: report.receiving_share for name, report in self._workers.items()}

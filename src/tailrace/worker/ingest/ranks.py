@@ -361,6 +361,9 @@ class Ranks:
             if session.silent_ticks >= TIMEOUTS.silent_rank and not session.has_left
         }
 
+    def on_bulk_links(self, links: Set[Link]) -> list[int]:
+        return sorted({self._bulk[link].rank for link in self._bulk.keys() & links})
+
     def check_complaint(self, link: Link, complaint: m.Unreachable) -> None:
         """Returns the complaint for the machines that a move could help.
 

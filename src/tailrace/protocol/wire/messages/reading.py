@@ -119,6 +119,8 @@ class WorkerStats(Message):
     """It has no link to the scheduler."""
     silent_ranks: dict[int, float] = {}
     """For each of its ranks that it has not heard lately: for how many seconds."""
+    garbled_ranks: list[int] = []
+    """Those whose piece has come damaged on every try."""
     checkpoint: int | None = None
     """The latest step of this run that is known to be a checkpoint."""
     ending_run: Leg = NO_LEG
