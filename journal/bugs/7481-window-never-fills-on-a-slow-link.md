@@ -1,6 +1,6 @@
 # 7481: A window or a spectrum never fills on a link that is too slow
 
-State: open. Harm: promise. Found by the tester of the promises, a model, in the same record as [7480](7480-lower-job-turns-sums-into-elements.md).
+State: fixed. Harm: promise. Found by the tester of the promises, a model, in the same record as [7480](7480-lower-job-turns-sums-into-elements.md).
 
 ## How it showed
 
@@ -9,12 +9,21 @@ The reference says that a priority with a window skips in stretches under overlo
 
 ## Cause
 
-This comes from reading alone. `_find_room` in `scheduler/flow/offering.py` waits until the priority's own backlog has room for a stretch. Here the ranks' buffers and links are what runs out, and each step is refused by itself.
+`_find_room` in `scheduler/flow/offering.py` waits until the priority's own backlog has room for a stretch. Here the ranks' buffers and links are what runs out, and each step is refused by itself.
 
-## Options
+The offers were out long before the ranks declined them, so the scheduler never saw a broken row. A rank voted for whichever step was next when one slot came free.
 
-None was built. Choose fewer steps, as with `x[::8]`, or reduce the field in a way that the ranks can.
+## Fix
+
+A row of offers is not extended past a step that the pipeline lacks, for whatever reason, until its older steps leave the ranks' slots room for a stretch.
+In the simulator, a window of 8 on 8 slots then gave two values in each 50 steps on links five times too slow, and 14 in each 35 on links 1.5 times too slow. It gave none before. The tester's case gave 5 values.
+
+A stretch cannot be longer than what the rank's buffers and the link take in a row. A window of 8 on 4 slots and links five times too slow still never fills, and needs a larger `buffer_bytes`.
 
 ## Test
 
-`skips_on_a_slow_link.py window` in `tests/known` is an expected failure. Its control passes.
+`test_a_window_fills_again_and_again_on_links_that_are_too_slow_for_it` in `tests/simulated/jobs/test_floods.py`.
+
+## Cost
+
+After a skip, an analysis whose window is longer than a rank's slots finishes its backlog before it gets further steps. Its equals skip with it.

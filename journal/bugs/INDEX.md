@@ -2,7 +2,7 @@
 
 This page is generated. [The README](README.md) explains it.
 
-## Open: 36
+## Open: 35
 
 | Number | Bug | Harm |
 |---|---|---|
@@ -19,7 +19,6 @@ This page is generated. [The README](README.md) explains it.
 | [4613](4613-workers-use-other-settings.md) | Workers use other settings | wrong |
 | [7320](7320-a-waiting-put-needs-the-gil-back.md) | A put that waits needs the GIL back from a thread without a core | promise |
 | [7460](7460-a-deep-foreign-queue-crowds-a-worker-out.md) | Another program's deep queue crowds a worker out | promise |
-| [7481](7481-window-never-fills-on-a-slow-link.md) | A window or a spectrum never fills on a link that is too slow | promise |
 | [7531](7531-a-lone-busy-worker-that-keeps-up-loses-its-work.md) | A worker that alone is busy loses its work although it keeps up | slow |
 | [8014](8014-undecided-restart-hides-rows-unsaid.md) | An undecided restart of a recipe without states hides rows, and no result says why | promise |
 | [8018](8018-a-false-elementwise-passes-the-sample.md) | A false `elementwise=True` passes the sample | wrong |
@@ -102,7 +101,7 @@ This page is generated. [The README](README.md) explains it.
 | [9105](9105-rooms-for-particles-exceed-the-worker.md) | The third priority that reads particles is refused on any worker | stops |
 | [9401](9401-old-state-goes-on-on-a-single-block.md) | An earlier release's state behind values for each block goes on on a single block | wrong |
 
-## Fixed: 1388
+## Fixed: 1389
 
 | Number | Bug | Harm |
 |---|---|---|
@@ -1320,6 +1319,7 @@ This page is generated. [The README](README.md) explains it.
 | [7450](7450-plan-passes-static-arrays-that-the-bridge-refuses.md) | `plan` passes static arrays that the bridge refuses | stops |
 | [7461](7461-a-starved-machine-is-excused-as-it-returns.md) | A starved machine is excused during the repair that its own return begins | stops |
 | [7480](7480-lower-job-turns-sums-into-elements.md) | A lower job turns a higher one's sums into elements, and costs it steps | promise |
+| [7481](7481-window-never-fills-on-a-slow-link.md) | A window or a spectrum never fills on a link that is too slow | promise |
 | [7500](7500-a-thinned-alert-delays-elements.md) | An alert that reads every n-th step delays the other analyses | speed |
 | [7501](7501-lower-summaries-delay-a-higher-job.md) | A slow lower job that reads only summaries delays a higher job | promise |
 | [7530](7530-a-later-piece-overtakes-an-earlier-step.md) | A later step's piece overtakes the last piece of an earlier step | slow |

@@ -1,6 +1,7 @@
-"""A job that asks for far more than the workers' links carry costs the higher ones no step."""
+"""A job that asks for far more than the links carry costs higher ones no step, and still gets values."""
 
 from collections import defaultdict
+from itertools import groupby
 
 import pytest
 
@@ -82,3 +83,12 @@ def test_static_arrays_are_granted_at_the_priority_of_their_job():
     story.world.run(2)
     store = story.primary(0).machine
     assert {store.view.priority_of(key) for key in store._replicas.items if key.step < 0} == {5}
+
+
+@pytest.mark.parametrize(("slots", "slowness"), [(8, 5), (4, 1.5)])
+def test_a_window_fills_again_and_again_on_links_that_are_too_slow_for_it(slots, slowness):
+    story = Story(analysis="recent", period_s=PERIOD_S, buffer_bytes=slots * PIECE_BYTES + 1000)
+    SharedLinks(story.world, SIZE * PIECE_BYTES / 2 / slowness / PERIOD_S)
+    story.world.run(170 * PERIOD_S)
+    stretches = [status for status, _ in groupby(got.status for got in story.results)]
+    assert stretches[stretches.index("skipped") :].count("ok") >= 2

@@ -4,6 +4,7 @@ A step goes to the levels from the top down, as far as the first that has no roo
 final, since each round tries again until the ranks have passed the step.
 """
 
+from bisect import bisect_left
 from collections import defaultdict
 from collections.abc import Iterable, Sequence
 
@@ -146,9 +147,17 @@ class Round:
         """Takes the step's room in the ledger. Returns its readers, or none if the level has no room."""
         # Room is kept back for the next step of each rarer stride, or skips could hit all of its steps.
         extra_steps = min(len(self._rarer(level.pipelines, than=asking)), level.limit - 1)
-        if window and (stretch := self._stretch_to_begin(window, asking, step)):
-            needed = max(stretch, min(RESTART_WINDOWS * stretch, int(RESTART_SHARE * level.limit)))
-            extra_steps = max(extra_steps, needed - 1)
+        for pipeline in (pipeline for pipeline in asking if pipeline.stretch > 1):
+            if (skipped := self._latest_skip(window, pipeline, step)) is None:
+                continue
+            # The whole level's backlog has to shrink, since this pipeline may be the quickest there.
+            if skipped == step - pipeline.steps.stride:
+                extra_steps = max(extra_steps, _steps_to_refill(pipeline, level.limit) - 1)
+            # On slow links its own backlog is still in the ranks' slots.
+            backlog = bisect_left(self._run_state.cursors[pipeline.id].uncommitted(), skipped)
+            room = min(level.slots, level.limit)
+            if backlog and backlog + _steps_to_refill(pipeline, room) > room:
+                return []
         readers = [pipeline.id for pipeline in asking]
         fits = len(window) + (step not in window) + extra_steps <= level.limit
         return readers if fits and self.books.lend(step, readers, extra_steps) else []
@@ -162,16 +171,18 @@ class Round:
             if pipeline.steps.stride > longest and max(self._held[pipeline.id], default=-1) < self._reached
         }
 
-    def _stretch_to_begin(self, window: set[int], asking: list[Pipeline], step: int) -> int:
-        """The longest time window that would begin to fill again with this step, or 0 if none would.
+    def _latest_skip(self, window: set[int], pipeline: Pipeline, step: int) -> int | None:
+        """The last step before this one that the pipeline lacks, if some of the backlog is older than that.
 
-        Evenly spread skips would never let it fill. It is the whole level's backlog that has to shrink first,
-        since the window's own pipeline may be the quickest there.
+        Its time window has to fill again from there, which evenly spread skips would never let it do. The
+        step may have had no room, or the ranks may have declined it.
         """
-        broken = (
-            pipeline.stretch
-            for pipeline in asking
-            if pipeline.stretch > 1 and self._run_state.asks(pipeline, before := step - pipeline.steps.stride)
-            if before not in window and before not in self._held[pipeline.id]
-        )
-        return max(broken, default=0)
+        stride, held = pipeline.steps.stride, self._held[pipeline.id]
+        for before in range(step - stride, min(window, default=step), -stride):
+            if before not in window and before not in held:
+                return before if self._run_state.asks(pipeline, before) else None
+        return None
+
+
+def _steps_to_refill(pipeline: Pipeline, room: int) -> int:
+    return max(pipeline.stretch, min(RESTART_WINDOWS * pipeline.stretch, int(RESTART_SHARE * room)))

@@ -31,6 +31,8 @@ class Level(NamedTuple):
     """How many coming steps it may be promised."""
     gives_way: bool
     """As in `Offer`."""
+    slots: int
+    """How many of its steps a rank can hold at once, which is all that it takes in a row on slow links."""
 
     @property
     def near(self) -> int:
@@ -62,7 +64,7 @@ def levels(
         if (span := max(pipeline.span for pipeline in pipelines)) > 1:
             limit = max(limit, span + own_ahead)
         gives_way = bool(found) and priority in bulky and priority != on_ranks
-        found.append(Level(priority, pipelines, limit, own_ahead, gives_way))
+        found.append(Level(priority, pipelines, limit, own_ahead, gives_way, slots))
     return found
 
 
