@@ -100,9 +100,9 @@ With 32 small ranks, which need no grants, the workers took 93 to 94 ms of CPU t
 ## What is left
 
 - **A link that suddenly becomes slow is still flooded once.** Ranks are free of grants while a step comes within 0.125 s, so one whole step is in their sockets before a worker can know.
-  In 8701's script that is 51 MB, or 7 s of the slow link. The benchmark's small shape has 67 MB, and must not wait for grants, so no size separates the two.
+  [A reset now calls it back](calling-back.md). In 8701's script that is 51 MB, or 7 s of the slow link. The benchmark's small shape has 67 MB, and must not wait for grants, so no size separates the two.
   The worst alert there came after 8 and 10 s, with 4 and 6 evictions. It took 13 to 30 s until we found [9800](bugs/9800-a-link-test-runs-on-through-an-epoch.md), so granting the copies had not helped by itself.
 - A budget of two round trips, and a round trip that any grant after a lull could lengthen, made that worse: the flood's queue was taken for the path, and stayed for 20 s. Bug 9800 may have had a part in that. What free ranks have sent now counts as granted, so nothing is measured until it has come.
 - [7460](bugs/7460-a-deep-foreign-queue-crowds-a-worker-out.md) stays open. The review was right that a control by delay gives way to a greedy stream.
-- Workers that flood a hop before they have exchanged heartbeats may never agree on the clock: see [8033](bugs/8033-budget-misjudges-a-longer-path.md).
+- Workers that flooded a hop before they had exchanged heartbeats might never agree on the clock, until it began at the scheduler's time: see [8033](bugs/8033-budget-misjudges-a-longer-path.md).
 - Results, states, tests of a link (0.3 s) and downloads of programs have no grants.

@@ -42,7 +42,7 @@ This page is generated. [The README](README.md) explains it.
 | [8957](8957-fortran-component-is-copied-whole.md) | gfortran copies a component of an array of a derived type whole | stops |
 | [9602](9602-state-may-not-share-a-factory.md) | A state is refused for the factory of its `defaultdict` | stops |
 
-## Partly fixed: 54
+## Partly fixed: 53
 
 | Number | Bug | Harm |
 |---|---|---|
@@ -82,7 +82,6 @@ This page is generated. [The README](README.md) explains it.
 | [8013](8013-a-clock-goes-back-in-skipped-steps.md) | A clock that goes back only in steps that an average is not given | wrong |
 | [8016](8016-halves-of-two-simulations-mix.md) | Halves of two simulations mix in one process, or behind containers | wrong |
 | [8029](8029-hung-mount-ends-all-saves.md) | One worker's hung mount silently ends all saves | stops |
-| [8033](8033-budget-misjudges-a-longer-path.md) | The budget misjudges a path that has become longer, and clocks that differ | promise |
 | [8038](8038-the-latest-results-of-no-declared-size-are-dropped.md) | The latest results of no declared size are dropped | lost |
 | [8044](8044-early-stall-waits-out-the-quiet-time.md) | `--notify` tells of an early stall only after the quiet time | promise |
 | [8303](8303-peek-takes-another-analysis-average.md) | A peek takes another analysis' average | wrong |
@@ -101,7 +100,7 @@ This page is generated. [The README](README.md) explains it.
 | [9105](9105-rooms-for-particles-exceed-the-worker.md) | The third priority that reads particles is refused on any worker | stops |
 | [9401](9401-old-state-goes-on-on-a-single-block.md) | An earlier release's state behind values for each block goes on on a single block | wrong |
 
-## Fixed: 1389
+## Fixed: 1390
 
 | Number | Bug | Harm |
 |---|---|---|
@@ -1339,6 +1338,7 @@ This page is generated. [The README](README.md) explains it.
 | [8022](8022-a-faulty-replacement-between-runs-wins.md) | A replacement that raises wins if it comes between two runs | stops |
 | [8027](8027-killed-schedulers-cancel-an-innocent-job.md) | Four killed schedulers get an innocent job cancelled | lost |
 | [8031](8031-balance-moves-ranks-off-equal-workers.md) | The balance moves ranks off workers that are as good as the others | promise |
+| [8033](8033-budget-misjudges-a-longer-path.md) | The budget misjudges a path that has become longer, and clocks that differ | promise |
 | [8035](8035-damaged-links-are-called-an-overload.md) | Damage on all the ranks' links gives no result, and the status blames an overload | promise |
 | [8036](8036-many-blocks-overrun-put.md) | Many blocks overrun the bound on `put` | promise |
 | [8037](8037-a-used-process-fails-steps-for-memory.md) | A used process fails accepted steps that a new one would finish | lost |

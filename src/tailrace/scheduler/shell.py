@@ -30,7 +30,7 @@ from tailrace.protocol.state_machine import (
     Payload,
 )
 from tailrace.protocol.timeouts import TIMEOUTS
-from tailrace.protocol.wire.messages import Counted, Describe, Reply, Stop
+from tailrace.protocol.wire.messages import Counted, Describe, Reply, Seal, Stop
 from tailrace.scheduler.audit import AuditLog
 from tailrace.scheduler.leadership import succession
 from tailrace.scheduler.leadership.entries import Entry
@@ -282,6 +282,8 @@ class SchedulerShell(_LogShell[Scheduler]):
     def send(self, link: Link, to: Connection, message: Message, payload: Payload) -> None:
         if isinstance(message, Counted):
             message = replace(message, statistics=replace(message.statistics, **vars(self._traffic)))
+        elif isinstance(message, Seal):
+            message = replace(message, time_of_day=time.time())
         self._audit.sent(link, message)
         to.send(message, payload)
 

@@ -69,6 +69,7 @@ from tailrace.protocol.wire.messages import (
     Records,
     Register,
     Routed,
+    Seal,
     ShardCopy,
     StateCopies,
     Stop,
@@ -209,7 +210,6 @@ class _StoreShell(Shell[Store]):
         self._started_bytes = self._private_bytes
         self.pump: Pump = Pump()
         self._intake = Intake(self.connections, working_s=self.pump.working_s)
-        self._intake.grants.budget.hear_clock(time.time())
         self._link_timer = LinkTimer(self._intake, self._test_link, machine.view)
         self._landings = landings.LandingTiles(self._arena, self.connections)
         self._deposits = Deposits(self._arena, self._make_room_and_take)
@@ -392,6 +392,8 @@ class _StoreShell(Shell[Store]):
         elif isinstance(message, Probe) and self.machine.is_summoned_by(message):
             self._locator.hear_of(message.scheduler)
             self.follow_contact()
+        elif isinstance(message, Seal):
+            self._intake.grants.budget.hear_clock(message.time_of_day)
         if isinstance(message, Hello) and message.channel.has_grants:
             self.connections[link].use_grants(self._intake.hear_request)
         elif isinstance(message, Attach) and not message.bulk:

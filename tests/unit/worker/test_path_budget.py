@@ -145,12 +145,13 @@ def test_workers_fill_a_hop_that_has_become_much_longer():
     assert hop.run(10)[0] > 0.9
 
 
-@pytest.mark.parametrize(
-    "rest_s",
-    [4, pytest.param(0, marks=pytest.mark.xfail(strict=True, raises=AssertionError, reason="bug 8033"))],
-)
-def test_the_queue_stays_short_although_the_workers_clocks_differ(rest_s):
+@pytest.mark.parametrize("is_new", [False, True], ids=["after a drift", "in a new cluster"])
+def test_the_queue_stays_short_although_the_workers_clocks_differ(is_new):
     hop = Hop(800e6, skew_s=LULL_EVERY_S / WORKERS)
-    hop.rest(rest_s)
+    if is_new:  # The flood begins at once, after a seal that has taken each worker up to 40 ms to hear.
+        for n, budget in enumerate(hop.budgets):
+            budget.hear_clock(1e9 - n * MOMENT_S)
+    else:
+        hop.rest(4)
     hop.run(30)
     assert hop.run(10)[1] < SHORT_QUEUE_S

@@ -4,8 +4,8 @@ It takes a round trip's worth of the rate to keep a path full, and whatever is g
 queue. The **round trip** is from a grant to its first byte. It includes busy ranks and other programs'
 queues, so it changes. But it must not include the queue that workers cause, or each would make that longer
 for the others without end. So it is measured only in a **lull**, for which all workers cut their budgets at
-the same moments. They agree on those by a clock of their own. It begins at the machine's time of day, and
-their heartbeats carry it, in case the machines' clocks differ.
+the same moments. They agree on those by a clock of their own. It begins at the scheduler's time of day,
+which each hears before it gets any work. Their heartbeats carry it, in case it drifts.
 """
 
 from collections.abc import Callable

@@ -35,6 +35,8 @@ class Seal(Message):
     placement: str = ""
     serial: int = -1
     """The name of the scheduler's placement, and the serial of its run state under that."""
+    time_of_day: float = 0.0
+    """By the scheduler's machine. The shell fills it in, and the workers' clock of the lulls begins there."""
 
 
 class Reach(Message):
