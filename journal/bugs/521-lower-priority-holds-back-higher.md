@@ -2,6 +2,11 @@
 
 State: partly fixed. Harm: promise. Known in 0.5.0, and shown by the record tester.
 
+## Since a lower priority leaves a slot
+
+A lower job whose link was one step behind was still promised two more, so its tiles could hold all four slots while the higher job's overtook them. It now leaves one.
+In the simulator that ended the skips on links 2.1 and 2.2 times too slow. From 2.25 to 2.5 the higher job still skips 1 to 6 of 40 steps, where it needs nearly all of the link itself.
+
 ## Since parts are no longer whole pages
 
 A slot was cut into parts of whole pages, so a job that read just half of a piece never got two. Parts now have the tiles' alignment, and the test with half of each block passes.

@@ -211,7 +211,14 @@ class Voter:
 
         Those on their way to the workers may take half. Those in which the offer's own readers wait for room
         may take an eighth, since the steps that they were promised meanwhile will have to wait too.
+        With the latest and the promised ones they must leave a slot, since higher tiles overtake them.
         """
         outbox, most = self._outbox, min(self._buffers.slots, MOST_STEPS // 2)
         waiting = set(outbox.in_slots()[:-1]).intersection(outbox.waiting_for(offer.readers))
-        return 2 * self._moving_steps() >= most or 8 * len(waiting) >= most
+        moving, reserved = self._moving_steps(), self._buffers.reserved.values()
+        promised = sum(
+            held.entry.takes_slot and not held.readers.isdisjoint(offer.readers) for held in reserved
+        )
+        return (
+            2 * moving >= most or 8 * len(waiting) >= most or (moving > 0 and moving + promised + 2 >= most)
+        )
