@@ -100,7 +100,7 @@ This page is generated. [The README](README.md) explains it.
 | [9105](9105-rooms-for-particles-exceed-the-worker.md) | The third priority that reads particles is refused on any worker | stops |
 | [9401](9401-old-state-goes-on-on-a-single-block.md) | An earlier release's state behind values for each block goes on on a single block | wrong |
 
-## Fixed: 1390
+## Fixed: 1391
 
 | Number | Bug | Harm |
 |---|---|---|
@@ -1488,6 +1488,7 @@ This page is generated. [The README](README.md) explains it.
 | [10101](10101-a-folder-is-renamed-on-a-living-cluster.md) | A folder that is renamed between two runs of one cluster loses states | lost |
 | [10102](10102-a-pool-starts-a-worker-after-sigterm.md) | At a time limit a pool starts workers after its SIGTERM | lost |
 | [10250](10250-a-seal-benches-workers-for-a-second-of-silence.md) | Any seal benches the workers that have been silent for a second | stops |
+| [10251](10251-a-sound-worker-is-benched-for-a-starved-one.md) | A sound worker is benched in favour of a starved one | stops |
 | [10350](10350-a-lower-jobs-hang-takes-a-higher-ones-room.md) | A lower job's hang moves ranks to where a higher job's particles have no room | promise |
 | [10400](10400-a-replacement-ousts-a-job-that-has-yet-to-start.md) | A replacement ousts a job that has yet to start in its run | promise |
 | [10401](10401-promised-sums-turn-into-elements.md) | Steps that were promised as sums are sent as elements | promise |

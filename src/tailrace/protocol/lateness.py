@@ -9,6 +9,7 @@ from collections import Counter, deque
 from collections.abc import Iterable, Mapping, Sequence, Set
 from statistics import median_low
 
+from tailrace.protocol.control.jobs import FOREVER
 from tailrace.protocol.control.placement import Member
 from tailrace.protocol.timeouts import TIMEOUTS
 
@@ -23,6 +24,8 @@ def sole_holders(pairs: Iterable[tuple[str, str]], present: Set[str]) -> set[str
 
 class Lateness:
     def __init__(self) -> None:
+        self.much_later: Set[str] = frozenset()
+        """The ids of the workers that have lately lost far more ticks than the others."""
         self._recent: deque[Mapping[str, int]] = deque([{}] * TIMEOUTS.stall)
         """The excuses of each recent tick."""
         self._lost_ticks = Counter[str]()
@@ -36,12 +39,9 @@ class Lateness:
         if (oldest := self._recent.popleft()) or excuses:
             self._lost_ticks += Counter(excuses)
             self._lost_ticks -= Counter(oldest)
-        if not (excuses and serving):
-            return excuses
-        usual_ticks = median_low(self._lost_ticks[member.id] for member in serving)
-        most_ticks = MUCH_LATER * usual_ticks + TIMEOUTS.suspect
+            usual_ticks = median_low([self._lost_ticks[member.id] for member in serving] or [FOREVER])
+            most_ticks = MUCH_LATER * usual_ticks + TIMEOUTS.suspect
+            self.much_later = {name for name, ticks in self._lost_ticks.items() if ticks > most_ticks}
         return {
-            name: ticks
-            for name, ticks in excuses.items()
-            if name in needed or self._lost_ticks[name] <= most_ticks
+            name: ticks for name, ticks in excuses.items() if name in needed or name not in self.much_later
         }

@@ -19,7 +19,7 @@ from tailrace.protocol.control.placement import Member, Placement
 from tailrace.protocol.control.progress_report import ProgressReport
 from tailrace.protocol.control.run_state import RunState
 from tailrace.protocol.control.status import LAST_COPIES, SchedulerStatistics
-from tailrace.protocol.lateness import Lateness, sole_holders
+from tailrace.protocol.lateness import sole_holders
 from tailrace.protocol.state.legs import NO_LEG, Leg
 from tailrace.protocol.state_machine import Ending, Link, Machine, Message, Payload
 from tailrace.protocol.timeouts import TIMEOUTS
@@ -91,7 +91,6 @@ class Scheduler(Machine):
             self, self.membership, self.absences, self.log, is_first=True
         )
         self.balance, self._boundaries = Balance(self.registry), StepBoundaries()
-        self._lateness = Lateness()
         self.applicants = Applicants(self)
         self._silent_ranks = SilentRanks(self, self._rendezvous, claim.leader.rank_timeout_ticks)
         self._regrouping = Regrouping(self, self.membership, self.absences, self.registry)
@@ -289,7 +288,7 @@ class Scheduler(Machine):
         if late:
             present = {member.id for member in members if self.membership.find(member.id)}
             needed = sole_holders(self.absences.holders(self.placement), present)
-        excuses = self.excuses = self._lateness.sift(late, members, needed)
+        excuses = self.excuses = self.membership.lateness.sift(late, members, needed)
         self.membership.outages.put_off({n: late[n] for n in late.keys() - excuses.keys()}, self.ticks)
         if not excuses:
             return

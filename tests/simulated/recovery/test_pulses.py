@@ -383,6 +383,15 @@ def test_calm_workers_go_on_without_a_machine_that_is_late_once_it_has_returned(
     assert story.finish() == []
 
 
+@pytest.mark.parametrize("late", range(2))
+def test_of_two_workers_that_miss_each_other_the_one_that_is_late_is_benched(late):
+    story = settled_story(workers=3, machines=3)
+    pair = story.cluster.workers[:2]
+    story.world.after(2, story.world.cuts.update, both_ways(pair[:1], pair[1:]))
+    keep_busy(story, [], 0.3, 6, half_busy=[pair[late]])
+    assert [member.id for member in story.scheduler.placement.benched] == [pair[late].name]
+
+
 def share_computed_beside(story, late):
     """Of the steps that are put while these workers take one turn of 16 s."""
     first = story.simulation.position

@@ -30,6 +30,8 @@ class Candidate(NamedTuple):
     is_leaving: bool
     reach: Reach
     outage: Outage
+    is_late: bool = False
+    """Whether it has lately fallen behind far more than the others, for want of CPU time."""
 
 
 class Standing(NamedTuple):
@@ -44,6 +46,7 @@ class Standing(NamedTuple):
     workers_on_its_side: int
     last_copies: bool
     work_in_progress: bool
+    punctuality: bool
     machines_in_reach: int
     link: tuple[int, int]
     """The machines that all workers of its machine reach, and the shortness of their longest round trip."""
@@ -109,7 +112,7 @@ def _cut_off(
         opponents[one].add(other)
         opponents[other].add(one)
     standings, missed, round_trips = dict[str, Standing](), defaultdict[str, set[str]](set), Counter[str]()
-    for name, (member, _, reach, _) in workers.items():
+    for name, (member, _, reach, *_) in workers.items():
         missed[member.machine] |= {workers[other].member.machine for other in opponents[name]} - {
             member.machine
         }
@@ -127,6 +130,7 @@ def _cut_off(
                 *(has_copies, machines, has_ranks, len(side)),
                 last_copies=name in sole_holders,
                 work_in_progress=name in serving,
+                punctuality=not workers[name].is_late,
                 machines_in_reach=-len({workers[other].member.machine for other in opponents[name]}),
                 link=(-len(missed[machine]), -round_trips[machine]),
                 steadiness=-workers[name].outage.hold_ticks,

@@ -11,6 +11,7 @@ from dataclasses import dataclass, field
 from tailrace.protocol.control.failure_groups import groups_by_id
 from tailrace.protocol.control.jobs import FOREVER
 from tailrace.protocol.control.placement import Member, Placement
+from tailrace.protocol.lateness import Lateness
 from tailrace.protocol.state_machine import Link
 from tailrace.protocol.timeouts import EXCUSED_TICKS, PULSES_PER_TICK, ROUND_TRIPS, TIMEOUTS
 from tailrace.protocol.wire.messages import Reach, Report
@@ -58,6 +59,7 @@ class Membership:
         """The workers that would serve alone, were they not short of memory for the jobs. Else empty."""
         self.evictions = self.installed_at = 0
         self.detours, self.outages = Detours(), Outages()
+        self.lateness = Lateness()
         self.news: list[str] = []
         """Decisions in words, for the shell to log and clear."""
         self._by_id: dict[str, Worker] = {}
@@ -232,7 +234,13 @@ class Membership:
         if not (is_any_cut or is_any_held or any(worker.leaving for worker in self.workers.values())):
             return {}  # No rule can apply, and thousands of workers take their time.
         candidates = {
-            name: Candidate(worker.member, worker.leaving, worker.reach, self.outages.of(name))
+            name: Candidate(
+                worker.member,
+                worker.leaving,
+                worker.reach,
+                self.outages.of(name),
+                name in self.lateness.much_later,
+            )
             for name, worker in self._by_id.items()
             if name in among
         }
