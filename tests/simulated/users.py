@@ -251,6 +251,7 @@ class Simulation:
         spread=0.5,
         name="rank",
         with_sparse=False,
+        ranks_each=3,
     ):
         self.world, self.size, self.period_s = world, size, period_s
         self.holds_gil, self.waits, self.spread = holds_gil, waits, spread
@@ -262,7 +263,7 @@ class Simulation:
         self.last_step, self.close_limit_s, self.unknown_before = None, 60.0, [0] * size
         self.nodes, self.receipts, self.closed = [], [[] for _ in range(size)], [None] * size
         for rank in range(size):
-            blocks, machine = declarations(size, with_sparse)[rank], f"sim{rank // 3}"
+            blocks, machine = declarations(size, with_sparse)[rank], f"sim{rank // ranks_each}"
             join = m.Join(
                 f"{name}{rank}", NO_LEG, rank, size, assembly.pack(blocks), buffer_bytes, 0.2, machine
             )

@@ -6,8 +6,10 @@ An install keeps a worker busy for as long as on machines whose cores are shared
 
 import random
 import sys
+from collections import deque
 from typing import NamedTuple
 
+from tailrace.protocol.state_machine import TICK_S
 from tailrace.protocol.wire.messages import TileCopy
 from tailrace.scheduler.state_machine import Running
 from tailrace.worker.state_machine import Store
@@ -31,8 +33,10 @@ class WideWorld(World):
         super().__init__(rng, delay_s=0.0005)
         self.installs_take_time = False
         self.behind_slow_link, self.tile_s = set(), 0.0
-        """The nodes of one machine, and how long each tile for them takes up its link."""
-        self._last_tiles, self._epochs = {}, {}
+        """The nodes of one machine, and how long each tile to or from them takes up its link."""
+        self.queue_s, self.loss = QUEUE_S, LOSS
+        self.slow_end_sends = False
+        self._last_tiles, self._delayed, self._backs_off_until, self._epochs = {}, {}, {}, {}
 
     def flush(self, node):
         if isinstance(node.machine, Store) and not node.paused:
@@ -48,23 +52,43 @@ class WideWorld(World):
         if node.alive:
             self.give_turn(node)
 
+    def mend_link(self):
+        """Whatever was on its way arrives now."""
+        for end in self._delayed:
+            end.inbox, end.due = deque((self.now, item) for _, item in end.inbox), self.now
+            self.after(0, self._deliver, end)
+        self.behind_slow_link, self._last_tiles, self._delayed = set(), {}, {}
+
+    def tick(self, node):
+        """The tiles on a slow link share it, so bytes of each keep coming, except while it backs off."""
+        for end in [end for end in self._last_tiles if end.node is node and end.inbox]:
+            if self.now >= self._backs_off_until.get(end, 0):
+                node.heard.add(end.link)
+                if self.rng.random() < TICK_S / self.queue_s:
+                    self._backs_off_until[end] = self.now + self._after_losses(self.queue_s) - self.queue_s
+        super().tick(node)
+
     def _close(self, end):
         """What is not yet in the queue is never sent."""
         if end.other in self._last_tiles:
-            self._last_tiles[end.other] = min(self._last_tiles[end.other], self.now + QUEUE_S)
+            self._last_tiles[end.other] = min(self._last_tiles[end.other], self.now + self.queue_s)
         super()._close(end)
 
+    def _after_losses(self, delay_s):
+        while delay_s >= self.queue_s and self.rng.random() < self.loss:
+            delay_s = 2 * delay_s + 0.2
+        return delay_s
+
     def _post(self, end, item):
-        """TCP keeps the queue full while tiles wait, and all else that comes in stands in it too."""
+        """TCP keeps the queue full while tiles wait, and all else that goes their way stands in it too."""
         sender = end.other.node
-        if end.node in self.behind_slow_link and sender not in self.behind_slow_link and not sender.host:
+        near, far = (sender, end.node) if self.slow_end_sends else (end.node, sender)
+        if near in self.behind_slow_link and far not in self.behind_slow_link and not far.host:
             free_at = max([self.now, *self._last_tiles.values()])
             if type(item) is tuple and isinstance(item[0], TileCopy):
                 self._last_tiles[end] = end.due = max(end.due, free_at + self.tile_s)
-            delay_s = min(QUEUE_S, free_at - self.now)
-            while delay_s >= QUEUE_S and self.rng.random() < LOSS:
-                delay_s = 2 * delay_s + 0.2
-            end.due = max(end.due, self.now + delay_s)
+            delay_s = self._after_losses(min(self.queue_s, free_at - self.now))
+            self._delayed[end] = end.due = max(end.due, self.now + delay_s)
         super()._post(end, item)
 
 
@@ -89,7 +113,7 @@ class Wide:
         for machine in self.machines[: -len(self.last_rack) if lacks_a_rack else None] * WORKERS_EACH:
             cluster.add_worker(machine=machine)
         self.size = machines * WORKERS_EACH
-        self.simulation = users.Simulation(world, self.size, PERIOD_S, spread=0.01)
+        self.simulation = users.Simulation(world, self.size, PERIOD_S, spread=0.01, ranks_each=self.size // 2)
         jobs = [(100, "peak", 1), (200, "total", 0)]
         submitters = [cluster.submit(job, self.size, (name,), priority=level) for job, name, level in jobs]
         assert world.run(20, lambda: all(submitter.done for submitter in submitters))
@@ -190,8 +214,19 @@ def link_is_slow(wide):
     wide.victims = world.behind_slow_link = set(wide.workers_of(wide.machines[-1:]))
     world.tile_s = 3.5 * PERIOD_S / WORKERS_EACH
     world.run(SLOW_S)
-    world.behind_slow_link = set()
+    world.mend_link()
     assert world.run(100, wide.cluster.is_repaired)
+
+
+def ranks_are_slow(wide, queue_s=0.6):
+    """The link out of one machine of ranks carries half of their pieces. Its ranks are on many workers."""
+    world = wide.world
+    world.behind_slow_link = {node for node in wide.simulation.nodes if node.machine.join.machine == "sim0"}
+    world.slow_end_sends, world.queue_s, world.loss = True, queue_s, 3 * LOSS
+    world.tile_s = 2 * PERIOD_S / len(world.behind_slow_link)
+    world.run(SLOW_S)
+    world.mend_link()
+    wide.run_until_calm()
 
 
 def scheduler_dies(wide):
@@ -213,6 +248,7 @@ STORIES = {
         rack_joins,
         machine_is_cut_off,
         link_is_slow,
+        ranks_are_slow,
         scheduler_dies,
     )
 }

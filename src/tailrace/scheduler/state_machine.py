@@ -377,8 +377,10 @@ class Scheduler(Machine):
             ):
                 members = enumerate(self.placement.members)
                 witness = next((i for i, member in members if member.id == name and i != primary), None)
+                detours = self.membership.detours
                 for machine in machines:
-                    self.membership.detours.add(self.placement, machine, primary, witness, self.ticks)
+                    if not detours.doubts(self.placement, machine, primary, self.ticks) or is_firm:
+                        detours.add(self.placement, machine, primary, witness, self.ticks)
             case m.Drained() as drained, _:
                 self.absences.drained(name)
                 self._release(worker.link, drained)

@@ -72,11 +72,12 @@ class StepTimer:
         The link's are rates, and go on. Otherwise a slow link that ends epochs would never be found slow.
         """
         reached = view.run_state.schedule.reached
-        if not view.serving or view.placement.run != self._leg or reached < self._reached:
+        is_left_out = not view.serving or view.epoch > self._epoch + 1
+        if is_left_out or view.placement.run != self._leg or reached < self._reached:
             self._opened = None
         self._epoch, self._leg, self._reached = view.epoch, view.placement.run, reached
         self._load, self._link_timing = WorkerLoad(), None
-        self._link.begin_epoch(view)
+        self._link.begin_epoch(view, is_left_out=is_left_out)
         for _, timer in self._timers.values():
             timer.begin_epoch()
 

@@ -9,6 +9,7 @@ from tests.simulated import wide
 from tests.simulated.recovery.test_benching import cut_from_peers
 from tests.simulated.recovery.test_pulses import keep_busy, on_machine, settled_story
 from tests.simulated.story import Story
+from tests.simulated.world import both_ways
 
 DETECTION_S = 0.7
 """The time until a lost machine's pulses are missed."""
@@ -35,6 +36,12 @@ def test_a_machine_with_a_slow_link_goes_in_one_epoch_and_returns_in_another(mac
     """The simulator has no grants, so it cannot show how soon the alerts come on such a link."""
     cost = wide.cost_of("link-is-slow", machines, seed)
     assert (cost.epochs, cost.evicted) == (2, set())
+
+
+@pytest.mark.slow
+def test_a_slow_machine_of_ranks_sets_off_no_run_of_detours():
+    cost = wide.cost_of("ranks-are-slow", machines=8)
+    assert (cost.epochs, cost.evicted) == (0, set())
 
 
 @pytest.mark.slow
@@ -110,6 +117,15 @@ def test_ranks_do_not_avoid_a_new_primary_for_being_slow_to_take_them_up(monkeyp
     world.run(10)
     assert late.machine.view.ranks and story.scheduler.membership.news == []
     assert story.scheduler.epochs == epochs + 1
+
+
+def test_ranks_that_are_cut_off_from_two_machines_leave_both():
+    story = Story(workers=4)
+    cut_off = [story.primary(0), story.primary(2)]
+    story.world.cuts |= both_ways(story.simulation.nodes[:3], cut_off)
+    assert story.world.run(15, lambda: {story.primary(rank) for rank in range(3)}.isdisjoint(cut_off))
+    seen = story.simulation.position
+    assert story.world.run(5, lambda: any(got.status == "ok" and got.step > seen for got in story.results))
 
 
 def test_a_worker_that_stays_late_ends_one_epoch_and_returns_once_it_keeps_time():

@@ -332,6 +332,15 @@ def test_a_rank_complains_to_its_standby_and_asks_the_scheduler_only_if_that_is_
     assert len(driven.sent(m.Join)) == 1
 
 
+@pytest.mark.parametrize(("answer_ticks", "is_blamed"), [(TIMEOUTS.retry, True), (TIMEOUTS.retry + 1, False)])
+def test_a_rank_blames_its_primary_only_if_its_standby_answers_at_once(driven, answer_ticks, is_blamed):
+    while not driven.sent(m.Complaint):
+        driven.tick(1)
+    driven.tick(answer_ticks)
+    driven.hear("standby", m.Beat())
+    assert any(complaint.is_witnessed for complaint in driven.sent(m.Complaint)) == is_blamed
+
+
 @pytest.mark.parametrize("stale", [False, True])
 def test_a_rank_rests_only_while_heartbeats_leave_it_nothing_else_to_do(driven, stale):
     driven.flush()

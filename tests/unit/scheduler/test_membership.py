@@ -11,6 +11,7 @@ from tailrace.protocol.timeouts import TIMEOUTS
 from tailrace.protocol.wire import messages as m
 from tailrace.scheduler.leadership.entries import Leader
 from tailrace.scheduler.membership.absent_workers import AbsentWorkers, departed_workers
+from tailrace.scheduler.membership.detours import Detours
 from tailrace.scheduler.membership.outages import Outage, Outages
 from tailrace.scheduler.membership.serving import Candidate, who_is_benched
 from tailrace.scheduler.membership.workers import Membership, Worker
@@ -131,6 +132,20 @@ def test_a_retirement_leaves_two_machines_if_a_flapping_worker_is_the_second(
 ):
     just_lost = {"d": Outage(99, 240, false_starts)}
     assert benched(serving="abc", leaving="a", outages=just_lost, machines=machines) == expected
+
+
+@pytest.mark.parametrize(
+    ("racks", "ticks", "is_doubted"),
+    [("rrst", 0, False), ("rstu", 0, True), ("rstu", TIMEOUTS.relapse, False)],
+)
+def test_ranks_that_miss_workers_in_a_second_failure_group_are_doubted(racks, ticks, is_doubted):
+    members = [replace(member(n), machine=n, rack=rack) for n, rack in zip("abcd", racks, strict=True)]
+    detours, placement = Detours(), Placement(members=members)
+    assert not detours.doubts(placement, "sim", 0, 0)
+    detours.add(placement, "sim", 0, 3, 0)
+    assert detours.doubts(placement, "sim", 1, ticks) == is_doubted
+    assert not detours.doubts(placement, "other sim", 1, ticks)
+    assert not detours.doubts(placement, "sim", 0, ticks)
 
 
 class Sealed(Membership):

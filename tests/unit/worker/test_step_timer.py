@@ -185,6 +185,21 @@ def test_a_relieved_worker_that_gets_no_more_pieces_is_judged_by_the_tests_of_it
     assert worker.timing.own_s == pytest.approx(0.5, rel=0.05)
 
 
+@pytest.mark.parametrize("was_benched", [False, True])
+def test_a_worker_that_returns_is_not_judged_by_its_link_from_before_it_was_left_out(was_benched):
+    worker = Worker(link=200e6)
+    worker.settle()
+    worker.link, (own, other), run_state = 25e6, worker.view.placement.members, worker.view.run_state
+    worker.sockets.clear()
+    if was_benched:
+        worker.step_timer.tick(worker.now, View(Placement(2, [other], benched=[own]), run_state, "a", {}, {}))
+    worker.view = View(Placement(3, members=[own, other], speeds=[NO_SPEED, 1.0]), run_state, "a", {}, {})
+    for _ in range(5):
+        worker.step()
+        assert worker.timing is None or worker.timing.own_s == pytest.approx(4, rel=0.05)
+    assert worker.timing
+
+
 def test_a_relieved_link_neither_lacks_headroom_nor_is_a_yardstick():
     worker = Worker(link=22e6)
     worker.settle()

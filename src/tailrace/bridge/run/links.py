@@ -68,8 +68,8 @@ class Links:
         """The ticks since any holder's heartbeat, and since one from a holder in touch with the cluster."""
         self.halted_ticks = 0
         """For how long the primary has not said that the cluster is working."""
-        self._open_complaints = 0
-        """How many complaints the standby has left unanswered."""
+        self._complained_at: int | None = None
+        """The tick of the oldest complaint that the standby has left unanswered."""
         self._cut_off_at = self._directed_at = -inf
         """The ticks of the standby's latest late answer, and of the first directions in a silence."""
 
@@ -189,11 +189,11 @@ class Links:
             self._stale_ticks = 0
         if link == self.primary:
             if len(self._open_lanes) == len(self._lanes):  # It does not miss a lane that it has never heard.
-                self.silent_ticks = self._open_complaints = 0
+                self.silent_ticks, self._complained_at = 0, None
             if not beat.is_halted:
                 self.halted_ticks = 0
-        elif self._open_complaints:
-            self._blame_primary()
+        elif self._complained_at is not None:
+            self._blame_primary(self._machine.ticks - self._complained_at)
 
     def opened(self, link: Link) -> None:
         self._asked_at = self._machine.ticks  # What was sent on the link leaves only now.
@@ -246,7 +246,7 @@ class Links:
             self.dial_missing()
             self.tell(m.Beat())
             if self.silent_ticks >= TIMEOUTS.suspect:
-                self._open_complaints += 1
+                self._complained_at = self._complained_at or ticks
                 self._tell_standby(m.Complaint(self.holders[0]))
                 for copy in end_marker:
                     self._tell_others(copy)
@@ -310,11 +310,11 @@ class Links:
         self._drop_bulk()
         return [*self._control_links]
 
-    def _blame_primary(self) -> None:
-        """The standby has answered. If that took long, the silence so far may have been the rank's own."""
-        if self._open_complaints * TIMEOUTS.beat > TIMEOUTS.uneasy:
+    def _blame_primary(self, answer_ticks: int) -> None:
+        """The standby has answered. Unless it did at once, the rank's own link may be cut or queued."""
+        if answer_ticks > TIMEOUTS.retry:
             self._cut_off_at = self._machine.ticks
-        self._open_complaints = 0
+        self._complained_at = None
         if (ticks := min(self.silent_ticks, self._machine.ticks - self._cut_off_at)) >= TIMEOUTS.suspect:
             firm = self._disconnected or ticks >= TIMEOUTS.stall
             self._tell_standby(m.Complaint(self.holders[0], firm, is_witnessed=True))

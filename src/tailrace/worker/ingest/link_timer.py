@@ -43,7 +43,10 @@ class LinkTimer:
         self._view = view
         self.open_window()
 
-    def begin_epoch(self, view: View) -> None:
+    def begin_epoch(self, view: View, *, is_left_out: bool) -> None:
+        """If the worker is or has been left out, its link may have become slow since the last window."""
+        if is_left_out:
+            self._windows.clear()
         self._view = view
 
     def open_window(self) -> None:
