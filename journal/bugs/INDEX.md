@@ -100,7 +100,7 @@ This page is generated. [The README](README.md) explains it.
 | [9105](9105-rooms-for-particles-exceed-the-worker.md) | The third priority that reads particles is refused on any worker | stops |
 | [9401](9401-old-state-goes-on-on-a-single-block.md) | An earlier release's state behind values for each block goes on on a single block | wrong |
 
-## Fixed: 1391
+## Fixed: 1394
 
 | Number | Bug | Harm |
 |---|---|---|
@@ -1487,6 +1487,9 @@ This page is generated. [The README](README.md) explains it.
 | [10100](10100-a-capture-is-cut-short-for-good.md) | After SIGTERM a recorder cuts captures short for good | lost |
 | [10101](10101-a-folder-is-renamed-on-a-living-cluster.md) | A folder that is renamed between two runs of one cluster loses states | lost |
 | [10102](10102-a-pool-starts-a-worker-after-sigterm.md) | At a time limit a pool starts workers after its SIGTERM | lost |
+| [10200](10200-slow-ranks-set-off-a-run-of-detours.md) | A slow machine of ranks sets off a run of detours | stops |
+| [10201](10201-returning-link-passes-on-old-rates.md) | A slow link passes its test on rates from before it was slow | stops |
+| [10202](10202-manual-asks-for-too-few-files.md) | The manual asks for too few open files | stops |
 | [10250](10250-a-seal-benches-workers-for-a-second-of-silence.md) | Any seal benches the workers that have been silent for a second | stops |
 | [10251](10251-a-sound-worker-is-benched-for-a-starved-one.md) | A sound worker is benched in favour of a starved one | stops |
 | [10350](10350-a-lower-jobs-hang-takes-a-higher-ones-room.md) | A lower job's hang moves ranks to where a higher job's particles have no room | promise |
