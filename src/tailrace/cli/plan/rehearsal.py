@@ -7,6 +7,8 @@ from contextlib import ExitStack
 from multiprocessing.connection import Connection
 from typing import NamedTuple, cast
 
+from msgspec.structs import replace
+
 from tailrace.campaign.helper_tasks import HelperTask
 from tailrace.campaign.identity.digests import RECURSION_LIMIT
 from tailrace.protocol.control import memory
@@ -139,6 +141,7 @@ def rehearse(recipes: Sequence[CompiledRecipe], run: Run, cluster: Cluster) -> R
     placement = registry.place(Placement(), 1, (cluster.members(), []), {}, set())
     for request, recipe, compiled, job, _ in recipes:
         if not (reason := supervisor.propose(request, recipe, placement)):
+            compiled = replace(compiled, directory=request.resume)  # As a worker does for its helper.
             supervisor.note_compiled(compiled, job, placement.members[0].id, placement.epoch)
             supervisor.serve(placement, ticks=0)
             reason = registry.table.versions[request.campaign].spans[-1].refusal
