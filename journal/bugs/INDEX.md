@@ -100,7 +100,7 @@ This page is generated. [The README](README.md) explains it.
 | [9105](9105-rooms-for-particles-exceed-the-worker.md) | The third priority that reads particles is refused on any worker | stops |
 | [9401](9401-old-state-goes-on-on-a-single-block.md) | An earlier release's state behind values for each block goes on on a single block | wrong |
 
-## Fixed: 1394
+## Fixed: 1395
 
 | Number | Bug | Harm |
 |---|---|---|
@@ -1498,3 +1498,4 @@ This page is generated. [The README](README.md) explains it.
 | [10402](10402-the-generator-forbids-a-streams-documented-end.md) | The generator forbids a stream's end behind a long cut | test |
 | [10450](10450-a-paused-watcher-tells-of-trouble.md) | A paused watcher tells of a stall or a lost cluster | promise |
 | [10500](10500-a-recorder-leaves-with-an-outdated-copy.md) | After SIGTERM a recorder leaves with an outdated copy of a capture | lost |
+| [10550](10550-ranks-wait-in-a-held-workers-lobby.md) | Ranks wait in the lobby of a worker that is held down | stops |

@@ -530,7 +530,7 @@ class Scheduler(Machine):
     def _reassure_leaving_workers(self) -> None:
         """A worker whose request to leave brings no seal would otherwise take the scheduler for dead."""
         for worker in self.membership.workers.values():
-            if worker.leaving:
+            if worker.leaving and worker.is_taken_up:
                 self.send(worker.link, m.Beat())
 
     def _release(self, link: Link, drained: m.Drained) -> None:

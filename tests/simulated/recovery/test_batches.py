@@ -151,6 +151,15 @@ def test_a_worker_that_is_held_down_ends_no_epoch_until_it_may_serve():
     assert story.finish() == []
 
 
+def test_ranks_are_not_sent_to_the_lobby_of_a_worker_that_waits_for_its_epoch():
+    story = Story()
+    story.cluster.add_worker()
+    assert story.world.run(1, lambda: len(story.scheduler.membership.workers) == 3)
+    story.world.run(0.5)
+    assert len(story.scheduler.lobby_addresses) == 2
+    assert story.world.run(5, lambda: len(story.scheduler.lobby_addresses) == 3)
+
+
 def test_workers_that_die_on_the_bench_share_one_epoch():
     story = Story(workers=6, period_s=1.0)
     world, scheduler, benched = story.world, story.scheduler, story.cluster.workers[4:]

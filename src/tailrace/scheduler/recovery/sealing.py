@@ -71,7 +71,7 @@ class Sealing:
         self._reported_at = self._machine.ticks
 
     def ask(self, worker: Worker, seal: Seal) -> None:
-        self._reported_at = self._machine.ticks
+        self._reported_at, worker.is_taken_up = self._machine.ticks, True
         self._membership.unreported.add(worker.link)
         self._machine.send(worker.link, seal)
 
