@@ -20,4 +20,4 @@ Newcomers are [taken in batches](../batches.md), once the last epoch has settled
 
 ## Cost
 
-Under a running job, a new worker gets work 1.5 to 3 s later.
+Under a running job, a new worker gets work 1.5 to 3 s later. The one epoch still delays the alert by more than a cut does ([10203](10203-new-workers-get-ranks-while-cold.md)).

@@ -2,7 +2,7 @@
 
 This page is generated. [The README](README.md) explains it.
 
-## Open: 35
+## Open: 36
 
 | Number | Bug | Harm |
 |---|---|---|
@@ -41,6 +41,7 @@ This page is generated. [The README](README.md) explains it.
 | [8953](8953-sharded-jax-array-is-gathered.md) | A JAX array on several devices is gathered whole in every `put` | promise |
 | [8957](8957-fortran-component-is-copied-whole.md) | gfortran copies a component of an array of a derived type whole | stops |
 | [9602](9602-state-may-not-share-a-factory.md) | A state is refused for the factory of its `defaultdict` | stops |
+| [10203](10203-new-workers-get-ranks-while-cold.md) | New workers get ranks before they have loaded the jobs | stops |
 
 ## Partly fixed: 53
 

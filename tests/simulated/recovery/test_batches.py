@@ -24,10 +24,18 @@ DETECTION_S = 0.7
         ("rack-joins", 1, wide.FIRST_INSTALL_S),
     ],
 )
-def test_a_rack_of_256_workers_costs_no_more_than_its_loss_would(name, epochs, install_s):
+def test_a_rack_among_256_workers_costs_few_epochs_and_no_other_worker(name, epochs, install_s):
     cost = wide.cost_of(name, machines=32)
     assert (cost.epochs, cost.evicted, cost.skips) == (epochs, set(), 0)
     assert cost.delay_s <= DETECTION_S + max(install_s)
+
+
+@pytest.mark.slow
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="bug 10203")
+def test_a_rack_that_joins_delays_the_alert_no_more_than_its_loss_would(monkeypatch):
+    monkeypatch.setattr(wide, "PERIOD_S", 0.4)
+    monkeypatch.setattr(wide, "FIRST_INSTALL_S", (2.0, 2.2))
+    assert wide.cost_of("rack-joins", machines=4).delay_s <= DETECTION_S + max(wide.INSTALL_S)
 
 
 @pytest.mark.slow
