@@ -48,3 +48,4 @@ With one of three machines of *ranks* at 100 Mbit/s, the third row's code kept e
 - A reset throws away what has come of each unfinished piece. The rank dials again only when its thread has the GIL.
 - With large packets, the links' first windows alone overfill the queue. Some workers then see their first byte only a second later, and the queue stays full for about 2 s. That ends one epoch.
 - Ranks that have grants are never reset. A budget holds 25 ms of the old rate, which is a second if the link falls to a fortieth.
+  Resetting those whose grants exceed the present budget was rejected on paper. On a slow link the measured rate often falls to a sixteenth for a moment, and a large piece that is reset again and again never arrives.

@@ -29,6 +29,8 @@ The full queue also drops the worker's packets, and TCP then takes about two rou
 
 A budget of 1.5 or 2 round trips gave 3.0 to 4.9 MB/s, and lengthens the queue on every long path. Grants of whole bodies with no budget gave 4.5 and 4.8, but made an alert 2 to 5 s late on a slow link with a deep queue.
 
+One idea is untried. A lull could time a whole grant, and not just its first byte. That time includes TCP's repairs, and would lengthen the budget only where packets are lost.
+
 ## Test
 
 `test_workers_keep_their_rate_where_another_programs_queue_also_drops_their_packets` in `tests/unit/worker/test_path_budget.py` is an expected failure. The earlier one, whose hop drops nothing, now passes.

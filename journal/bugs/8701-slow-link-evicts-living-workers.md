@@ -12,12 +12,20 @@ No grant limits a link that was calm, nor each epoch's copies and dials. The tes
 
 ## Fix
 
-Second copies of tiles [now wait for grants](../one-control.md), and a test of the link [no longer runs on through an epoch](9800-a-link-test-runs-on-through-an-epoch.md).
-The tester's script still fails: in two runs the worst alert came after 8 and 10 s, with 4 and 6 evictions. Before, it came after 5 to 25 s.
+- Second copies of tiles [wait for grants](../one-control.md), and a test of the link [no longer runs on through an epoch](9800-a-link-test-runs-on-through-an-epoch.md). After those two, the tester's script still had its worst alert after 8 and 10 s, with 4 and 6 evictions.
+- A worker [calls back the step](../calling-back.md) that free ranks have put into their sockets, and a new link sends nothing before its first grant.
+- A machine is [relieved as a whole](../slow-machines.md), and its link's timings outlast an epoch. It is also [benched, held down and recalled as a whole](../batches.md).
 
-What is left on the links is one step. Ranks need no grant while steps come quickly, so the first step after the slowdown is already in their sockets, and fills the queue for 7 s.
-The scheduler's half is untried. The tester suggests holding down and relieving a machine as a whole, and keeping its timings across epochs.
+The tester's script then passed in two of two runs on a busy machine. Each had one epoch and no eviction, and the worst alerts came after 0.5 and 1.0 s.
+
+**Two things remain.** With large packets, or with hundreds of ranks, the links' first windows alone fill the queue for about 2 s. The slow machine's workers may then be benched, as if it were cut off, and their return costs further epochs.
+And steps that are too large to be free are not called back. A worker that had taken in 1.1 GB/s had granted 22 MB, which took 3 s to pass 60 Mbit/s. The alert stayed within 0.2 s in that one run, since TCP's windows kept the queue at 0.5 s.
 
 ## Test
 
-`tests/known/cases/slow_machines.py deep-queue` is an expected failure. On one machine it shows by chance: one of its first two runs had five evictions and seven steps without an alert, and the other passed.
+`tests/unit/worker/test_floods.py`, and `test_a_new_bulk_link_sends_no_piece_before_its_first_grant` in `tests/unit/net/test_links.py`.
+`test_what_was_granted_before_the_link_slowed_down_is_called_back_too` in the first is an expected failure. `tests/known/cases/slow_machines.py deep-queue` stays one by chance.
+
+## Cost
+
+A reset throws away the unfinished pieces of one step. Each new bulk link has one more header.

@@ -68,6 +68,19 @@ def test_all_links_behind_a_queue_are_reset_and_their_successors_wait_for_grants
     assert successor.granted_bytes == 0
 
 
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="bug 8701")
+def test_what_was_granted_before_the_link_slowed_down_is_called_back_too():
+    worker = Worker()
+    grants, link = worker.intake.grants, worker.links[0]
+    grants.take_control(1e9)
+    link.asked_bytes, link.queue_s = 48_000_000, 1.0
+    grants.ask(link)
+    grants.advance()
+    if link.granted_bytes < 10_000_000:
+        pytest.fail("the rank was to have seconds of a slow link under way")
+    assert worker.run(1) == [0]
+
+
 def test_a_queue_that_builds_slowly_is_found_too():
     worker = Worker()
     assert worker.run(1) == []
