@@ -35,7 +35,9 @@ It has the seconds for which the round trip stayed over 0.5 s, the worst alert i
 | A reset on a late acknowledgement alone | | 6; 1.9; 3, 0 | 15; 5.8; 4, 1 |
 | **That, and a new link waits for its first grant** | | 2; 0.5; 2, 0 | 2; 0.3; 2, 0 |
 
-With one of three machines of *ranks* at 100 Mbit/s, the third row's code kept every alert within 0.1 s, with no epoch. At full width that fault had made the alert 12.6 s late.
+With one of three machines of *ranks* at 100 Mbit/s, the third row's code kept every alert within 0.1 s, with no epoch. So did 192 ranks behind that link, but for one alert of 1.0 s.
+**At full width it did not help:** the alert came up to 17.9 s late with four epochs, against 12.6 s and none in 0.8.0. That is not traced.
+One guess is that the slow machine's ranks lay on many workers. A rank's share follows its worker's rate and not its own, so a worker with many fast ranks grants a slow one its whole piece.
 
 ## Wrong guesses
 
@@ -45,7 +47,7 @@ With one of three machines of *ranks* at 100 Mbit/s, the third row's code kept e
 
 ## Cost, and what is left
 
-- A reset throws away what has come of each unfinished piece. The rank dials again only when its thread has the GIL.
+- A reset throws away what has come of each unfinished piece. A rank whose solver holds the GIL cannot dial again in time, and [is spared](bugs/10551-a-reset-strands-a-step-behind-the-gil.md).
 - With large packets, the links' first windows alone overfill the queue. Some workers then see their first byte only a second later, and the queue stays full for about 2 s. That ends one epoch.
 - Ranks that have grants are never reset. A budget holds 25 ms of the old rate, which is a second if the link falls to a fortieth.
   Resetting those whose grants exceed the present budget was rejected on paper. On a slow link the measured rate often falls to a sixteenth for a moment, and a large piece that is reset again and again never arrives.

@@ -17,9 +17,11 @@ No grant limits a link that was calm, nor each epoch's copies and dials. The tes
 - A machine is [relieved as a whole](../slow-machines.md), and its link's timings outlast an epoch. It is also [benched, held down and recalled as a whole](../batches.md).
 
 The tester's script then passed in two of two runs on a busy machine. Each had one epoch and no eviction, and the worst alerts came after 0.5 and 1.0 s.
+At full width, the slow link cost two epochs and 0.9 s, and its recovery one epoch and 1.9 s. No sound worker was benched.
 
-**Two things remain.** With large packets, or with hundreds of ranks, the links' first windows alone fill the queue for about 2 s. The slow machine's workers may then be benched, as if it were cut off, and their return costs further epochs.
+**Three things remain.** With large packets, or with hundreds of ranks, the links' first windows alone fill the queue for about 2 s. The slow machine's workers may then be benched, as if it were cut off, and their return costs further epochs.
 And steps that are too large to be free are not called back. A worker that had taken in 1.1 GB/s had granted 22 MB, which took 3 s to pass 60 Mbit/s. The alert stayed within 0.2 s in that one run, since TCP's windows kept the queue at 0.5 s.
+Ranks whose solver holds the GIL [are not called back either](10551-a-reset-strands-a-step-behind-the-gil.md).
 
 ## Test
 

@@ -101,7 +101,7 @@ This page is generated. [The README](README.md) explains it.
 | [9105](9105-rooms-for-particles-exceed-the-worker.md) | The third priority that reads particles is refused on any worker | stops |
 | [9401](9401-old-state-goes-on-on-a-single-block.md) | An earlier release's state behind values for each block goes on on a single block | wrong |
 
-## Fixed: 1395
+## Fixed: 1396
 
 | Number | Bug | Harm |
 |---|---|---|
@@ -1500,3 +1500,4 @@ This page is generated. [The README](README.md) explains it.
 | [10450](10450-a-paused-watcher-tells-of-trouble.md) | A paused watcher tells of a stall or a lost cluster | promise |
 | [10500](10500-a-recorder-leaves-with-an-outdated-copy.md) | After SIGTERM a recorder leaves with an outdated copy of a capture | lost |
 | [10550](10550-ranks-wait-in-a-held-workers-lobby.md) | Ranks wait in the lobby of a worker that is held down | stops |
+| [10551](10551-a-reset-strands-a-step-behind-the-gil.md) | A reset strands a step while the solver holds the GIL | promise |

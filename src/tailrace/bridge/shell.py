@@ -253,6 +253,10 @@ class RankShell(Shell[Rank]):
         super().schedule_tick()
 
     def send(self, link: Link, to: Connection, message: Message, payload: Payload) -> None:
+        if self._holds_gil and type(message) is Beat:
+            message = Beat(holds_gil=True)
+        elif self._holds_gil and payload and type(message) is TileCopy and not message.is_summary:
+            to.send(Beat(holds_gil=True))  # Its usual heartbeats on a bulk link are many puts apart.
         to.send(message, payload)
         if payload and type(message) is TileCopy:
             is_awaited = message.key.step <= self.machine.outbox.awaited

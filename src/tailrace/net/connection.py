@@ -85,6 +85,8 @@ class Connection(asyncio.BufferedProtocol):
         """The place in the pump's order of the payload that is coming."""
         self.asks: Callable[[Connection], None] | None = None
         """It is called while the peer is in the middle of a payload, unless its grant is unlimited."""
+        self.peer_holds_gil = False
+        """As in the latest `Beat`."""
         self.shared: Callable[[int, int], memoryview] | None = None
         """Set it before `adopt` if the peer leaves payloads in shared memory. See `FrameReader`."""
         self.may_lend: Callable[[Payload], bool] | None = None

@@ -336,6 +336,8 @@ class _StoreShell(Shell[Store]):
 
     def received(self, link: Link, message: Message, payload: Payload) -> None:
         if type(message) is Beat:  # Whatever comes of it can wait for the next flush, or else the tick's.
+            if connection := self.connections.get(link):
+                connection.peer_holds_gil = message.holds_gil
             if message.shared_s:
                 self._intake.grants.budget.hear_clock(message.shared_s)
             self.machine.deliver(link, message, payload)

@@ -16,6 +16,7 @@ PIECE_BYTES, RANKS = 100_000, 4
 
 
 class BulkLink:
+    peer_holds_gil = False
     is_ranks_bulk_link, is_hopeless, has_payload, turn = True, False, False, Turn()
 
     def __init__(self, worker, least_round_trip_s):
@@ -79,6 +80,14 @@ def test_what_was_granted_before_the_link_slowed_down_is_called_back_too():
     if link.granted_bytes < 10_000_000:
         pytest.fail("the rank was to have seconds of a slow link under way")
     assert worker.run(1) == [0]
+
+
+def test_a_rank_that_could_dial_again_only_in_a_later_put_keeps_its_link():
+    worker = Worker()
+    for link in worker.links.values():
+        link.queue_s = 1.0
+    worker.links[0].peer_holds_gil = True
+    assert worker.run(1) == [1, 2, 3]
 
 
 def test_a_queue_that_builds_slowly_is_found_too():

@@ -5,6 +5,7 @@ from unittest import mock
 
 import pytest
 
+from tailrace.bridge import shell as rank_shell
 from tailrace.protocol.state_machine import SCHEDULER, Ending
 from tailrace.protocol.wire import messages as m
 from tailrace.scheduler import shell as scheduler_shell
@@ -47,6 +48,19 @@ def test_workers_whose_clocks_differ_keep_the_same_lulls_before_their_first_hear
 
     for now in 1e6, 2e6:
         assert asyncio.run(clock_of_a_new_worker(now)) == pytest.approx(1.5e6, abs=100)
+
+
+@pytest.mark.parametrize("holds_gil", [False, True])
+def test_a_worker_knows_by_a_ranks_first_tile_whether_its_solver_holds_the_gil(holds_gil):
+    rank, link = mock.MagicMock(_holds_gil=holds_gil), mock.Mock(peer_holds_gil=False)
+    rank.machine.outbox.awaited = 0
+    tile = mock.Mock(spec=m.TileCopy, key=piece(0, 0), is_summary=False)
+    with mock.patch.object(rank_shell, "TileCopy", type(tile)):
+        rank_shell.RankShell.send(rank, 1, link, tile, bytes(16))
+    *ahead, _ = (call.args[0] for call in link.send.call_args_list)
+    for beat in ahead:
+        process._StoreShell.received(mock.Mock(connections={1: link}), 1, beat, b"")
+    assert link.peer_holds_gil == holds_gil
 
 
 def events_after_two_tiles(then, deliver=None):

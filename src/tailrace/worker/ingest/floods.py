@@ -3,6 +3,7 @@
 No grant reaches those bytes, and TCP would keep the path's queue full until the last of them had come.
 Summaries and heartbeats would wait there for as long. Only a reset empties a socket. The rank then dials
 again, and sends what is missing as it is granted. So each link is reset at most once while it is slow.
+A rank whose solver holds the GIL is spared, since its step would then wait for two more puts.
 
 Pieces also come slowly if either end lacks a core, and a reset would then only waste what has come. So the
 evidence is a late acknowledgement: it comes from the rank's kernel, and through the same queue.
@@ -31,7 +32,7 @@ class Floods:
             self._loose, self._probes = [], {}
             return
         if self._grants.is_free:
-            self._loose = [link for link in links if link.is_ranks_bulk_link]
+            self._loose = [link for link in links if link.is_ranks_bulk_link and not link.peer_holds_gil]
         self._probes = {
             link: is_acknowledged for link, is_acknowledged in self._probes.items() if not is_acknowledged()
         }

@@ -196,6 +196,8 @@ class Beat(Message):
     """To a peer: its own latest `sent_at`, plus the ticks since that came. The rest is the round trip."""
     shared_s: float = 0.0
     """To a peer: the time by the clock on which workers agree for their lulls (`worker/ingest/budget.py`)."""
+    holds_gil: bool = False
+    """From a rank: its solver does, so it could dial again only in a later put. The shell fills it in."""
 
 
 AboutCopies: TypeAlias = AnyCopy | Have | Want | Lack | Split | NoRoom | Got | Beat
