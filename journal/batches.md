@@ -71,6 +71,26 @@ A worker that returns while it is held down used to end an epoch, only to be put
 That uncovered another mistake. A worker that stayed late had kept missing those seals, by luck. Now it was recalled, and lost again. So a hold leaves out the ticks that the worker loses while it is much later than the others.
 Our first rule kept it out for as long as it lost any. That would have kept a worker that shares its core out for good.
 
+## At the full width
+
+These are the lead's runs on separate machines, with the worst alert's delay and the epochs. Some machines had up to 70% of their time stolen. The later run has the other fixes of that day too.
+
+| | Before | After |
+|---|---|---|
+| A rack is cut off | 1.5 s, 1 | |
+| A rack retires | 3.2 s, 4 | 0.8 s, 2 |
+| A rack joins | 12.3 s, 14 | 4.9 s, 1 ([10203](bugs/10203-new-workers-get-ranks-while-cold.md)) |
+| A machine's link is slow | 11.0 s, 12 | 0.9 s, 2 |
+| It is fast again | 1.9 s, 5 | 1.9 s, 1 |
+
+A run in between found two more bugs: [a link's test that passed wrongly](bugs/10201-returning-link-passes-on-old-rates.md), and [detours for ranks that are slow themselves](bugs/10200-slow-ranks-set-off-a-run-of-detours.md).
+
+## What fresh seeds found
+
+- The generator's seed 7005, with `maintenance` and `faults`, never recalled a worker. An old report of silences had come late, and a worker that waits for its epoch sends no newer one. The scheduler now ignores such reports.
+- In the `maintenance` seed 1800326, copies stayed on one machine for 2 s after there was room to move them apart, because that move waited for the epoch to settle. It no longer does.
+  The seed still fails: its check comes 0.2 s before the plan finds that room. We did not trace whether the plan or the check is wrong.
+
 ## What it costs
 
 - Under a running job, a worker joins or begins its handover 1.5 s later, and up to 3 s later just after an epoch.

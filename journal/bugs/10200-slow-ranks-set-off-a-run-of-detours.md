@@ -1,6 +1,6 @@
 # 10200: A slow machine of ranks sets off a run of detours
 
-State: fixed. Harm: stops. Found by the lead's run at the full width.
+State: partly fixed. Harm: stops. Found by the lead's run at the full width.
 
 ## How it showed
 
@@ -15,10 +15,14 @@ Behind a full queue, one flow after another backs off. A complaint counts if mos
 A rank blames its primary only if its standby answers within 0.2 s (`bridge/run/links.py`). And once a machine's ranks have complained about workers in two failure groups, only their firm complaints count (`Detours.doubts`).
 
 In the simulator at 64 workers, four seeds had 4, 2, 0 and 4 epochs before, and none after. At 256 workers one seed had two.
+At the full width it now took four epochs and skipped no alert, but the alerts were still up to 18 s late.
+
+Two things are left. The first complaints still count while they all concern one rack, which is our guess for those epochs. And the alerts wait in the slow machine's own queue, which we did not trace.
 
 ## Test
 
 `test_a_slow_machine_of_ranks_sets_off_no_run_of_detours` in `tests/simulated/recovery/test_batches.py`. Each rule has a unit test too, in `tests/unit/bridge/test_rank.py` and `tests/unit/scheduler/test_membership.py`.
+`test_flows_that_back_off_in_turn_towards_one_rack_cost_two_epochs_at_most` is an expected failure.
 
 ## Cost
 

@@ -5,7 +5,7 @@ State: open. Harm: stops. Found by the lead's run at the full width.
 ## How it showed
 
 With [batches](../batches.md), a rack of 64 new workers joined in one epoch. But the alert then waited 5.7 and 5.4 s in two runs, where the same rack's return from a cut cost 0.7 s.
-In both runs, one or two machines with much stolen time were benched meanwhile, and that took three or four more epochs.
+In both runs, one or two machines with much stolen time were benched meanwhile, and that took three or four more epochs. A third run had one epoch and no eviction, and the alert still waited 4.9 s.
 
 ## Cause
 

@@ -1,6 +1,6 @@
 # 8704: Adding a rack of workers sets off false detours and evictions
 
-State: fixed. Harm: stops. Found by the tester of the limits, a model.
+State: partly fixed. Harm: stops. Found by the tester of the limits, a model.
 
 ## How it showed
 
@@ -20,4 +20,5 @@ Newcomers are [taken in batches](../batches.md), once the last epoch has settled
 
 ## Cost
 
-Under a running job, a new worker gets work 1.5 to 3 s later. The one epoch still delays the alert by more than a cut does ([10203](10203-new-workers-get-ranks-while-cold.md)).
+Under a running job, a new worker gets work 1.5 to 3 s later. 
+At the full width a rack now joins in one epoch, and nobody is benched. That epoch still delays the alert by more than a cut does ([10203](10203-new-workers-get-ranks-while-cold.md)).

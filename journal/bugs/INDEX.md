@@ -43,7 +43,7 @@ This page is generated. [The README](README.md) explains it.
 | [9602](9602-state-may-not-share-a-factory.md) | A state is refused for the factory of its `defaultdict` | stops |
 | [10203](10203-new-workers-get-ranks-while-cold.md) | New workers get ranks before they have loaded the jobs | stops |
 
-## Partly fixed: 53
+## Partly fixed: 55
 
 | Number | Bug | Harm |
 |---|---|---|
@@ -95,13 +95,15 @@ This page is generated. [The README](README.md) explains it.
 | [8613](8613-replay-refuses-a-constant-of-bytes.md) | One constant record of `int8` makes `replay` refuse a whole series | stops |
 | [8619](8619-replay-takes-a-missing-source-for-zeros.md) | `replay` plays zeros for a missing source of an HDF5 virtual dataset | wrong |
 | [8701](8701-slow-link-evicts-living-workers.md) | One slow link evicts living workers, and silences the top alert | stops |
+| [8704](8704-new-rack-sets-off-false-evictions.md) | Adding a rack of workers sets off false detours and evictions | stops |
 | [8901](8901-marker-in-a-state-loses-its-identity.md) | `state is UNSET` is silently false | wrong |
 | [8954](8954-give-up-discards-steps-that-the-ranks-held.md) | `give-up` discards steps that only the ranks held | lost |
 | [9002](9002-a-cut-off-cluster-deposes-its-replacement.md) | A cluster that is cut off takes the lead back from its replacement | stops |
 | [9105](9105-rooms-for-particles-exceed-the-worker.md) | The third priority that reads particles is refused on any worker | stops |
 | [9401](9401-old-state-goes-on-on-a-single-block.md) | An earlier release's state behind values for each block goes on on a single block | wrong |
+| [10200](10200-slow-ranks-set-off-a-run-of-detours.md) | A slow machine of ranks sets off a run of detours | stops |
 
-## Fixed: 1396
+## Fixed: 1394
 
 | Number | Bug | Harm |
 |---|---|---|
@@ -1409,7 +1411,6 @@ This page is generated. [The README](README.md) explains it.
 | [8620](8620-a-late-watch-takes-an-earlier-legs-new-firing.md) | A late watch takes an earlier leg's new firing for history | untold |
 | [8702](8702-ninth-slow-worker-is-never-relieved.md) | Of ten slow workers, two are never relieved | stops |
 | [8703](8703-each-retired-worker-ends-an-epoch.md) | Each retired worker ends another epoch | stops |
-| [8704](8704-new-rack-sets-off-false-evictions.md) | Adding a rack of workers sets off false detours and evictions | stops |
 | [8801](8801-spectrum-doubles-its-last-frequency.md) | `spectrum` doubles its last frequency for some lengths | wrong |
 | [8802](8802-under-condas-python-notify-sends-nothing.md) | Under conda's Python, `--notify` sends nothing | untold |
 | [8803](8803-rank-may-not-run-generated-code.md) | A rank that may not run generated code never serves a mean | stops |
@@ -1488,7 +1489,6 @@ This page is generated. [The README](README.md) explains it.
 | [10100](10100-a-capture-is-cut-short-for-good.md) | After SIGTERM a recorder cuts captures short for good | lost |
 | [10101](10101-a-folder-is-renamed-on-a-living-cluster.md) | A folder that is renamed between two runs of one cluster loses states | lost |
 | [10102](10102-a-pool-starts-a-worker-after-sigterm.md) | At a time limit a pool starts workers after its SIGTERM | lost |
-| [10200](10200-slow-ranks-set-off-a-run-of-detours.md) | A slow machine of ranks sets off a run of detours | stops |
 | [10201](10201-returning-link-passes-on-old-rates.md) | A slow link passes its test on rates from before it was slow | stops |
 | [10202](10202-manual-asks-for-too-few-files.md) | The manual asks for too few open files | stops |
 | [10250](10250-a-seal-benches-workers-for-a-second-of-silence.md) | Any seal benches the workers that have been silent for a second | stops |

@@ -309,6 +309,8 @@ class Scheduler(Machine):
 
     def _hear_reach(self, watcher: Worker, reach: m.Reach) -> None:
         """Asks a worker for an echo as soon as its pulse is missed, and seals once that has stopped."""
+        if not watcher.is_taken_up:  # It is from before the worker's return, and nothing would correct it.
+            return
         for name in sorted(reach.missed_pulses.keys() - watcher.reach.missed_pulses.keys()):
             if doubted := self.membership.find(name):
                 self.send(doubted.link, m.Echo())
@@ -504,14 +506,14 @@ class Scheduler(Machine):
         is_good_time = self._boundaries.is_good_time(self.ticks) or bool(self._awaited())
         if self.balance.wants_move and (is_good_time or self.balance.is_behind):
             return True
+        if is_good_time and self.registry.may_improve_placement():
+            return True
         if (has_steps := self._has_steps) and not (self._has_settled or self._lacks_second_copies):
             return False
         if (batch := phase.batch).is_open:
             return batch.is_complete(self.ticks, has_steps=has_steps) and (is_good_time or batch.has_leavers)
         return is_good_time and (
-            self.registry.may_improve_placement()
-            or self._may_recall_a_worker()
-            or self.membership.detours.has_ended(self.placement, self.ticks)
+            self._may_recall_a_worker() or self.membership.detours.has_ended(self.placement, self.ticks)
         )
 
     @property

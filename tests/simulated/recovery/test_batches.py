@@ -5,6 +5,7 @@ import pytest
 from tailrace.protocol.control.placement import NO_SPEED
 from tailrace.protocol.state_machine import TICK_S
 from tailrace.protocol.timeouts import TIMEOUTS
+from tailrace.protocol.wire.messages import Reach
 from tests.simulated import wide
 from tests.simulated.recovery.test_benching import cut_from_peers
 from tests.simulated.recovery.test_pulses import keep_busy, on_machine, settled_story
@@ -127,6 +128,19 @@ def test_ranks_do_not_avoid_a_new_primary_for_being_slow_to_take_them_up(monkeyp
     assert story.scheduler.epochs == epochs + 1
 
 
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="bug 10200")
+def test_flows_that_back_off_in_turn_towards_one_rack_cost_two_epochs_at_most():
+    story = Story(workers=4, racks="aaab")
+    world, epochs = story.world, story.scheduler.epochs
+    for _ in range(3):
+        worker = next(node for node in map(story.primary, range(3)) if node.machine.member.rack == "a")
+        world.cuts |= (cuts := both_ways(story.simulation.nodes[:3], [worker]))
+        world.run(2.5)
+        world.heal(cuts)
+    world.run(10)
+    assert story.scheduler.epochs - epochs <= 2
+
+
 def test_ranks_that_are_cut_off_from_two_machines_leave_both():
     story = Story(workers=4)
     cut_off = [story.primary(0), story.primary(2)]
@@ -157,6 +171,17 @@ def test_a_worker_that_is_held_down_ends_no_epoch_until_it_may_serve():
         assert world.run(15, story.cluster.is_repaired)
     assert scheduler.epochs == epochs + 6
     assert story.finish() == []
+
+
+def test_a_silence_that_a_worker_reported_before_its_return_does_not_keep_it_out():
+    story = Story(workers=3, period_s=1.0)
+    world, scheduler, sleeper = story.world, story.scheduler, story.cluster.workers[-1]
+    sleeper.paused = True
+    assert world.run(10, lambda: len(scheduler.placement.members) == 2)
+    world.resume(sleeper)
+    assert world.run(2.5, lambda: scheduler.membership.find(sleeper.name))
+    scheduler.deliver(10**6, Reach(sleeper.name, silent={"worker0": TIMEOUTS.suspect}), b"")
+    assert world.run(10, story.cluster.is_repaired)
 
 
 def test_ranks_are_not_sent_to_the_lobby_of_a_worker_that_waits_for_its_epoch():
