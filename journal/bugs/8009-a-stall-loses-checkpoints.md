@@ -1,6 +1,6 @@
 # 8009: An analysis that stalls and catches up leaves a marked checkpoint unsaved
 
-State: fixed. Harm: lost. Found by the tester of memory, a model.
+State: partly fixed. Harm: lost. Found by the tester of memory, a model.
 
 ## How it showed
 
@@ -19,12 +19,13 @@ They also outlast a job that ends before that save. While saves fail, only one e
 The memory plan does not have these states. So an analysis keeps up to 32 as long as they take 8 MiB together, and otherwise two. Each save makes its latest checkpoint wanted whatever the room.
 An analysis that has no room for another waits for the save, as it does for the recording of its results.
 
-Checkpoints are still passed over if they come faster than the recorder saves, as the manual says, and if a save has not come after 20 s. A new scheduler does not know which were wanted.
+If checkpoints come faster than saves, one save finds two of them for the quick analyses, and a slow one with a large state keeps only the later. A checkpoint is also passed over if a save has not come after 20 s. A new scheduler does not know which were wanted.
 
 ## Test
 
 `test_an_analysis_that_catches_up_at_once_keeps_the_checkpoints_that_the_others_have_saved`, and the four tests of "those checkpoints", in `tests/simulated/jobs/test_recorders.py`.
 The expected failure demanded six states in the room for one, with no save until the analysis had passed them all. Its successor lets the recorder save meanwhile, and also demands that the room is kept.
+It passes with a step every 0.5 s. At the first test's 0.2 s the checkpoints come faster than the simulated saves, and two of six are passed over. That case is an expected failure.
 
 ## Cost
 

@@ -1,19 +1,30 @@
 # 8028: A scheduler behind a wall with some workers may end a healthy stream
 
-State: open. Harm: stops. Found by the reader of the journal, a model.
+State: fixed. Harm: stops. Found by the reader of the journal, a model.
 
 ## How it showed
 
-It never has. The cost of [6835](6835-a-scheduler-that-was-cut-off-ends-a-stream.md) names it, from reading.
+The cost of [6835](6835-a-scheduler-that-was-cut-off-ends-a-stream.md) named it, from reading, and sixteen stories failed to show it. [The generator](../one-generator.md) then did, with seed 810175.
+The scheduler and three of four workers were cut off for 44 s, and no stand-in took over. They went on alone, and cancelled a stream whose reader was on the other side with the ranks.
 
 ## Cause
 
-`Holds` counts a reader's silence while an epoch runs. A scheduler that goes on with its own machine's workers cannot tell its own cut from the reader's.
+`Holds` counted a reader's silence whenever an epoch ran.
 
 ## Fix
 
-None was tried.
+While workers are silent, a reader's silence counts only once all ranks of a run have been heard without them. Until then this side may be the one that is cut off.
 
 ## Test
 
-None. Sixteen simulated stories walled off the scheduler and one machine for over twice the hold, with two to four workers, with and without stand-ins and the ranks. None ended the stream. In two of them, with stand-ins and the ranks behind the wall, the one step that was put afterwards did not reach the reader. That step was put without waiting for an analysis, and was not traced.
+`test_a_side_that_hears_no_rank_takes_no_reader_among_its_silent_workers_for_gone` in `tests/simulated/jobs/test_holds.py`. The seed passes with this fix alone.
+
+## Cost
+
+If a reader and a worker fall silent together while no simulation runs, the stream stays until the next run has gone on for 30 s, that worker is given up, or the job is cancelled. The same holds for a peek, with 5 s.
+A reader that is cut off from the simulation too, or from all workers, still counts as gone after 30 s, as the manual says.
+
+## Wrong guesses
+
+The seed was first taken for a mistake of the story, since the manual lets a reader that is cut off count as gone. The generator got an excuse for it, until the tester who checked that change pointed to this entry.
+Counting no silence at all while a worker is silent had been rejected then: after a machine's loss of power, a stream's other readers would wait for an operator. Asking whether ranks are heard avoids that.

@@ -2,7 +2,7 @@
 
 This page is generated. [The README](README.md) explains it.
 
-## Open: 36
+## Open: 35
 
 | Number | Bug | Harm |
 |---|---|---|
@@ -26,7 +26,6 @@ This page is generated. [The README](README.md) explains it.
 | [8024](8024-large-lag-warms-up-in-each-leg.md) | A large lag or window warms up again at each redistribution | promise |
 | [8025](8025-late-recipe-may-skip-after-a-cut.md) | A late recipe of the top priority may still skip accepted steps after a cut | promise |
 | [8026](8026-job-found-during-a-takeover-is-called-gone.md) | A job that is found by its name as the scheduler changes is called gone | stops |
-| [8028](8028-walled-scheduler-ends-a-stream.md) | A scheduler behind a wall with some workers may end a healthy stream | stops |
 | [8030](8030-calm-workers-wait-for-a-starved-majority.md) | If most workers are starved, the calm ones wait for them | stops |
 | [8032](8032-lately-busy-worker-loses-its-work-in-a-pause.md) | A worker that was busy and then pauses for 3 s loses its work | promise |
 | [8034](8034-slow-summaries-delay-elements.md) | A slow reader of summaries delays other jobs' elements | promise |
@@ -43,7 +42,7 @@ This page is generated. [The README](README.md) explains it.
 | [9602](9602-state-may-not-share-a-factory.md) | A state is refused for the factory of its `defaultdict` | stops |
 | [10203](10203-new-workers-get-ranks-while-cold.md) | New workers get ranks before they have loaded the jobs | stops |
 
-## Partly fixed: 55
+## Partly fixed: 56
 
 | Number | Bug | Harm |
 |---|---|---|
@@ -78,6 +77,7 @@ This page is generated. [The README](README.md) explains it.
 | [8002](8002-early-signal-to-the-recorder.md) | A recorder that gets SIGTERM before the workers leaves too early | lost |
 | [8003](8003-time-limit-loses-a-backlog.md) | At a time limit a backlog or a growing capture is lost | lost |
 | [8005](8005-ranks-with-particles-hand-in-no-step.md) | Ranks that declare particles hand a new cluster no held step | promise |
+| [8009](8009-a-stall-loses-checkpoints.md) | An analysis that stalls and catches up leaves a marked checkpoint unsaved | lost |
 | [8010](8010-a-restart-takes-a-state-that-only-looks-like-its-own.md) | A restart without `follows` takes a state that only looks like its own | wrong |
 | [8011](8011-a-state-of-blocks-mixes-two-decompositions.md) | A state behind values for each block mixes two decompositions | wrong |
 | [8013](8013-a-clock-goes-back-in-skipped-steps.md) | A clock that goes back only in steps that an average is not given | wrong |
@@ -103,7 +103,7 @@ This page is generated. [The README](README.md) explains it.
 | [9401](9401-old-state-goes-on-on-a-single-block.md) | An earlier release's state behind values for each block goes on on a single block | wrong |
 | [10200](10200-slow-ranks-set-off-a-run-of-detours.md) | A slow machine of ranks sets off a run of detours | stops |
 
-## Fixed: 1394
+## Fixed: 1393
 
 | Number | Bug | Harm |
 |---|---|---|
@@ -1331,7 +1331,6 @@ This page is generated. [The README](README.md) explains it.
 | [8006](8006-a-forgotten-first-step-erases-the-state.md) | A forgotten `first_step` erases the last state of a chain | lost |
 | [8007](8007-rollbacks-use-up-the-places.md) | Rollbacks use up the places in memory | lost |
 | [8008](8008-unknown-parent-costs-the-state.md) | Naming a parent that the directory never saw costs the state | lost |
-| [8009](8009-a-stall-loses-checkpoints.md) | An analysis that stalls and catches up leaves a marked checkpoint unsaved | lost |
 | [8012](8012-values-of-blocks-stay-those-of-the-first-leg.md) | Values for each block stay those of the first leg, and nothing says so | wrong |
 | [8015](8015-a-table-raises-from-the-33rd-run.md) | A job's table raises from the 33rd run on | stops |
 | [8017](8017-what-an-import-read-changes-silently.md) | What an import has read changes silently | wrong |
@@ -1340,6 +1339,7 @@ This page is generated. [The README](README.md) explains it.
 | [8021](8021-powers-in-sums.md) | `np.power` in a sum differs from NumPy at the ends of the range | wrong |
 | [8022](8022-a-faulty-replacement-between-runs-wins.md) | A replacement that raises wins if it comes between two runs | stops |
 | [8027](8027-killed-schedulers-cancel-an-innocent-job.md) | Four killed schedulers get an innocent job cancelled | lost |
+| [8028](8028-walled-scheduler-ends-a-stream.md) | A scheduler behind a wall with some workers may end a healthy stream | stops |
 | [8031](8031-balance-moves-ranks-off-equal-workers.md) | The balance moves ranks off workers that are as good as the others | promise |
 | [8033](8033-budget-misjudges-a-longer-path.md) | The budget misjudges a path that has become longer, and clocks that differ | promise |
 | [8035](8035-damaged-links-are-called-an-overload.md) | Damage on all the ranks' links gives no result, and the status blames an overload | promise |
@@ -1496,7 +1496,6 @@ This page is generated. [The README](README.md) explains it.
 | [10350](10350-a-lower-jobs-hang-takes-a-higher-ones-room.md) | A lower job's hang moves ranks to where a higher job's particles have no room | promise |
 | [10400](10400-a-replacement-ousts-a-job-that-has-yet-to-start.md) | A replacement ousts a job that has yet to start in its run | promise |
 | [10401](10401-promised-sums-turn-into-elements.md) | Steps that were promised as sums are sent as elements | promise |
-| [10402](10402-the-generator-forbids-a-streams-documented-end.md) | The generator forbids a stream's end behind a long cut | test |
 | [10450](10450-a-paused-watcher-tells-of-trouble.md) | A paused watcher tells of a stall or a lost cluster | promise |
 | [10500](10500-a-recorder-leaves-with-an-outdated-copy.md) | After SIGTERM a recorder leaves with an outdated copy of a capture | lost |
 | [10550](10550-ranks-wait-in-a-held-workers-lobby.md) | Ranks wait in the lobby of a worker that is held down | stops |

@@ -290,7 +290,6 @@ class Analysts:
         job, pause_s = self._new_job(f"stream{run.number}", "stream", -100), rng.choice([0, 0, 0.5])
         if arrays := self._arrays_of(run):
             self.day.note(f"{job.name} is opened")
-            desertions = self.day.troubles.desertions
             try:
                 with self.client.stream({"x": arrays["x"]}, job.name) as steps:
                     for result in steps:
@@ -298,10 +297,6 @@ class Analysts:
                         self.programs.sleep(pause_s * (result.status == "ok" and not self.day.is_calm))
             except JobRefused as refusal:
                 job.refusals.append(str(refusal))
-            except ClusterError as error:
-                if "ended early" not in str(error) or self.day.troubles.desertions == desertions:
-                    raise
-                job.kind = "visitor"  # The manual says that a reader which is cut off cancels its stream.
 
 
 def _as_recorded(result):

@@ -1,7 +1,6 @@
 """One fault at a time, each after the repair of the last, and workers that are replaced meanwhile."""
 
 from tailrace.errors import ClusterError
-from tailrace.scheduler.phases import Running
 from tests.simulated.folder import LOG_FAULTS, set_log_fault
 from tests.simulated.generator.solver import Stuck
 from tests.simulated.outages import machine_with_scheduler
@@ -24,8 +23,6 @@ class Troubles:
         self.is_under_way = False
         self.owed = 2 * bool(day.features & {"faults", "outages", "maintenance", "late-links"})
         """How many more there must be before the day may end."""
-        self.desertions = 0
-        """How often a cluster has gone on behind a cut for longer than it waits for a stream's reader."""
 
     def go_on_until(self, is_enough):
         world, rng, features = self.world, self.rng, self.day.features
@@ -136,7 +133,6 @@ class Troubles:
         )
         if not has_successor and (len(lost) == 1 or way == "crash"):  # A whole machine may go on alone.
             raise Stuck("never saw a stand-in go on")
-        self.desertions += not has_successor and isinstance(old.machine.phase, Running)
         self._last(f"the {way}", undo, rng.choice([1, 4]))
         for _ in range(workers - len(cluster.live_workers())):
             cluster.add_worker()

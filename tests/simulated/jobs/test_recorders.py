@@ -261,9 +261,13 @@ def test_an_analysis_that_catches_up_at_once_keeps_the_checkpoints_that_the_othe
     assert len(cursor().watermark.checkpoints) == 2
 
 
-def test_an_analysis_without_room_for_those_checkpoints_waits_for_their_save(tmp_path, monkeypatch):
+@pytest.mark.parametrize(
+    "period_s",
+    [0.5, pytest.param(0.2, marks=pytest.mark.xfail(strict=True, raises=AssertionError, reason="bug 8009"))],
+)
+def test_an_analysis_without_room_for_those_checkpoints_waits_for_their_save(tmp_path, monkeypatch, period_s):
     monkeypatch.setattr(snapshots, "WANTED_BYTES", 1)
-    campaign, run, cursor = saved_for_all_but_one(tmp_path)
+    campaign, run, cursor = saved_for_all_but_one(tmp_path, period_s)
     campaign.world.hung.clear()
     for _ in range(4):
         campaign.world.run(1)

@@ -5,7 +5,7 @@ from math import inf
 
 from msgspec.structs import replace
 
-from tailrace.protocol.control.placement import JobEntry
+from tailrace.protocol.control.placement import JobEntry, Placement
 from tailrace.protocol.state_machine import Machine
 from tailrace.protocol.timeouts import TIMEOUTS
 from tailrace.protocol.wire import messages as m
@@ -27,7 +27,9 @@ class Holds:
         """How many of the machine's ticks have had a sweep, and the latest of them.
 
         Only those count as a reader's silence. A scheduler that awaits its workers may be the one cut off.
+        So may one that misses workers, and has heard no simulation since.
         """
+        self._absent_despite_ranks: set[str] = set()
         self._heard_at: dict[int, dict[int, float]] = {}
         """By job and reader: the tick of its latest `Hold`, or minus infinity once it has let go."""
         self._finished: dict[int, dict[int, int]] = {}
@@ -49,8 +51,11 @@ class Holds:
         for reader, heard_at in self._heard_at.get(job_id, {}).items():
             self.hold(m.Hold(job_id, heard_at > -inf, reader))
 
-    def sweep(self) -> None:
-        self._ticks += self._machine.ticks > self._swept_at
+    def sweep(self, placement: Placement) -> None:
+        absent, progress = {member.id for member in placement.absent}, self._registry.admission.progress
+        if progress and progress.present and progress.ranks.putting:
+            self._absent_despite_ranks = absent
+        self._ticks += self._machine.ticks > self._swept_at and absent <= self._absent_despite_ranks
         self._swept_at = self._machine.ticks
         table, held = self._registry.table, defaultdict[int, list[JobEntry]](list)
         for version in (version for version in table.versions.values() if version.is_dict):

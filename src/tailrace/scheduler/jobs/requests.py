@@ -88,7 +88,7 @@ class RequestHandler:
 
     def serve(self, placement: Placement) -> None:
         """Acts on each open request, and answers those that have taken effect."""
-        self._holds.sweep()
+        self._holds.sweep(placement)
         for blocked, reason in (*self._registry.blocked_jobs(), *self._unloadable_jobs()):
             if blocked.id in self._registry.jobs and self.is_pending(blocked.id):
                 self.refuse(blocked, reason)
