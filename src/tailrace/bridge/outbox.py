@@ -79,6 +79,15 @@ class OutboxEntry:
         return sum(len(payload) for _, payload in (self.copies or {}).values())
 
     @property
+    def held_for(self) -> set[int]:
+        return {reader for key in self.copies or () for reader in key.readers}
+
+    @property
+    def moving_for(self) -> set[int]:
+        """The readers of the tiles that have yet to reach the primary, or the standby if that was asked."""
+        return self.held_for if self.replicating else {n for key in self.unconfirmed for n in key.readers}
+
+    @property
     def is_empty(self) -> bool:
         return Kind.EMPTY in self.kinds
 

@@ -289,9 +289,7 @@ def test_a_higher_job_that_reads_half_of_each_block_skips_no_step_on_a_slow_link
         ("most", 2.2, False),
         ("most", 2.2, True),
         ("most", 2.4, False),
-        pytest.param(
-            "most", 2.4, True, marks=pytest.mark.xfail(strict=True, raises=AssertionError, reason="bug 521")
-        ),
+        ("most", 2.4, True),
     ],
 )
 def test_a_higher_job_skips_no_step_while_a_lower_one_starts_on_a_slow_link(
@@ -324,6 +322,45 @@ def test_small_lower_jobs_add_little_to_what_the_stores_do_before_an_alerts_resu
         return sum(n.callcount for n in stats if "tailrace/worker/" in getattr(n.code, "co_filename", ""))
 
     assert calls_beside(10) < 2 * calls_beside(1)
+
+
+def skips_above_a_flood(top, middle=None, middle_task_s=None):
+    """How many of 50 steps the top job and the middle one skip. The links carry a third of the field."""
+    with users.rows_by_rank(PIECE_BYTES // 8):
+        story = Story(analysis=top, period_s=PERIOD_S, buffer_bytes=int(4.6 * PIECE_BYTES))
+        readers = [story.reader, *([story.submit(300, middle, priority=-1)] if middle else [])]
+        flood = story.submit(200, "total", priority=-2)
+        story.world.run(5)
+        SharedLinks(story.world, 2 * PIECE_BYTES / 3 / PERIOD_S)
+        if middle_task_s:
+            story.world.pipeline_task_s[300] = middle_task_s
+        story.world.run(50 * PERIOD_S)
+    assert story.results[-1].step >= story.simulation.position - 3
+    assert sum(got.status == "ok" for got in flood.reading.results) < 40
+    return [sum(got.status == "skipped" for got in reader.reading.results) for reader in readers]
+
+
+@pytest.mark.parametrize(("top", "middle"), [("peak", "peak"), ("peak", "corner"), ("corner", "eighth")])
+def test_a_flood_costs_neither_of_two_higher_priorities_a_step(top, middle):
+    assert skips_above_a_flood(top, middle) == [0, 0]
+
+
+@pytest.mark.parametrize(
+    "most_skips",
+    [15, pytest.param(0, marks=pytest.mark.xfail(strict=False, raises=AssertionError, reason="bug 10351"))],
+)
+def test_a_probe_above_a_flood_shares_the_parts_of_a_slot_with_the_top_job(most_skips):
+    """Only some draws cost it a step."""
+    top_skips, middle_skips = skips_above_a_flood("eighth", "corner")
+    assert top_skips == 0 and middle_skips <= most_skips
+
+
+@pytest.mark.parametrize(
+    ("top", "middle", "task_s"),
+    [("corner", "eighth", 2), ("eighth", "alternate", None), ("eighth", "corner", 2)],
+)
+def test_a_slow_or_large_job_between_them_costs_the_top_one_none(top, middle, task_s):
+    assert skips_above_a_flood(top, middle, task_s)[0] == 0
 
 
 @pytest.mark.parametrize("holds_gil", [False, True])

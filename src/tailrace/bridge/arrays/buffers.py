@@ -262,13 +262,22 @@ class Buffers:
         part_bytes = cut.size_bytes + -cut.size_bytes % ALIGN_BYTES
         count = self.pool.size_bytes // max(1, part_bytes)
         if self.parts is None and may_split and 2 <= count < 1 / SMALL_SHARE:
-            slot, self.parts = (
-                np.asarray(self.pool.take(count * part_bytes)),
-                BufferPool(part_bytes, pages.touched),
-            )
+            size_bytes = max(part_bytes, self._shared_part_bytes())
+            count = self.pool.size_bytes // size_bytes
+            slot = np.asarray(self.pool.take(count * size_bytes))
+            self.parts = BufferPool(size_bytes, pages.touched)
             pages.pass_to_children(slot, False)
             self.parts.idle.extend(np.split(slot, count))
         return self.parts is not None and bool(self.parts.idle) and part_bytes <= self.parts.size_bytes
+
+    def _shared_part_bytes(self) -> int:
+        """What a step takes for all but the lowest priority, if a slot holds enough such steps. Else 0."""
+        clauses = self.contract.clauses
+        lowest = min(clause.priority for clause in clauses)
+        higher = frozenset(clause.pipeline for clause in clauses if clause.priority > lowest)
+        size_bytes = cut.size_bytes if (cut := self.contract.known(higher, self.lent)) else 0
+        size_bytes += -size_bytes % ALIGN_BYTES
+        return size_bytes if LEAST_SLOTS * size_bytes <= self.pool.size_bytes else 0
 
     def release(self, step: int) -> None:
         """Takes back the step's buffer, unless `put` has just taken it."""

@@ -11,12 +11,14 @@ shows which of those the primary has voted for, and frees the others.
 """
 
 from collections.abc import Sequence
+from math import inf
 from typing import NamedTuple
 
 from tailrace.bridge.arrays.buffers import LATE_BYTES, SMALL_SHARE, SMALL_STEPS, Buffers, Promise, Reservation
 from tailrace.bridge.outbox import Outbox, OutboxEntry
 from tailrace.protocol.control.jobs import MOST_STEPS
 from tailrace.protocol.control.run_state import Offer, Schedule
+from tailrace.protocol.wire.documents import LEAST_SLOTS
 from tailrace.protocol.wire.messages import StandingVote
 
 MOST_STANDING = 7
@@ -74,12 +76,12 @@ class Voter:
             held = buffers.reserved.get(offer.step)
             readers = frozenset(offer.readers).union(held.readers if held else ())
             # The slots may be full of a lower priority's steps, so it can still have a small buffer.
-            is_behind = offer.gives_way and self._is_behind(offer)
+            is_behind = offer.gives_way and (self._is_behind(offer) or self._crowds_slots(offer))
             needs_slot = not (is_behind or (held and held.entry.takes_slot)) and buffers.may_take_slot(
                 readers
             )
             takes_part = False
-            if needs_slot and slots <= 1 and not (held and held.entry.takes_part):
+            if needs_slot and slots <= 1:
                 was_split = buffers.parts is not None
                 may_split = slots == 1 and bool(buffers.pool.idle) and self._moving_steps() > 0
                 takes_part = buffers.fits_part(readers, may_split=may_split)
@@ -196,29 +198,51 @@ class Voter:
         taken_bytes = sum(entry.buffer_bytes for entry in small)
         return SMALL_STEPS * SMALL_SHARE * self._buffers.pool.size_bytes / (1 + offer.gives_way) - taken_bytes
 
-    def _moving_steps(self) -> int:
-        """How many steps in slots are on their way to the workers, not counting the latest."""
+    def _moving_steps(self, priority: float = -inf) -> int:
+        """How many steps in slots, but the latest, have tiles of this priority or above on their way."""
+        priorities = self._outbox.priorities
         earlier = map(self._outbox.entries.__getitem__, self._outbox.in_slots()[:-1])
-        return sum(bool(entry.unconfirmed or entry.replicating) for entry in earlier if not entry.waiting)
+        return sum(
+            any(priorities.get(reader, -inf) >= priority for reader in entry.moving_for)
+            for entry in earlier
+            if not entry.waiting
+        )
 
     def _slots_below(self, offer: Offer) -> int:
         """The slots in which a lower priority's particles wait. `put` gives those up if it needs the room."""
         priorities = [self._outbox.priorities[n] for n in offer.readers if n in self._outbox.priorities]
         return len(self._outbox.waiting_below(priorities[0])) if priorities else 0
 
+    def _priority_of(self, offer: Offer) -> float:
+        """It is infinite if the offer's readers read nothing of this rank."""
+        return min(self._outbox.priorities.get(reader, inf) for reader in offer.readers)
+
+    def _crowds_slots(self, offer: Offer) -> bool:
+        """Whether joining a step that needs a slot for a higher priority could leave that too few.
+
+        A link may become slow at any time, and the steps that were promised before then keep their slots.
+        So a priority's steps that have yet to arrive may take half. With the lower ones' it leaves the last.
+        """
+        buffers, outbox, priority = self._buffers, self._outbox, self._priority_of(offer)
+        own = buffers.reserved.get(offer.step)
+        if not (own and own.entry.takes_slot and own.cut.size_bytes > SMALL_SHARE * buffers.pool.size_bytes):
+            return False
+        equal = {pipeline for pipeline, other in outbox.priorities.items() if other == priority}
+        lower = {pipeline for pipeline, other in outbox.priorities.items() if other <= priority}
+        put = [outbox.entries[step] for step in outbox.in_slots()]
+        promised = [held.readers for held in buffers.reserved.values() if held.entry.takes_slot]
+        coming = sum(not equal.isdisjoint(read) for read in (*promised, *(entry.moving_for for entry in put)))
+        taken = sum(not lower.isdisjoint(read) for read in (*promised, *(entry.held_for for entry in put)))
+        slots = max(LEAST_SLOTS, buffers.slots)
+        return coming >= slots // 2 or taken >= slots - 1
+
     def _is_behind(self, offer: Offer) -> bool:
         """Whether the steps before the latest take too many slots for an offer that gives way.
 
-        Those on their way to the workers may take half. Those in which the offer's own readers wait for room
-        may take an eighth, since the steps that they were promised meanwhile will have to wait too.
-        With the latest and the promised ones they must leave a slot, since higher tiles overtake them.
+        Those on their way to the workers may take half, leaving out those of lower priorities alone. Those in
+        which the offer's own readers wait for room may take an eighth, since the steps that they were
+        promised meanwhile will have to wait too.
         """
         outbox, most = self._outbox, min(self._buffers.slots, MOST_STEPS // 2)
         waiting = set(outbox.in_slots()[:-1]).intersection(outbox.waiting_for(offer.readers))
-        moving, reserved = self._moving_steps(), self._buffers.reserved.values()
-        promised = sum(
-            held.entry.takes_slot and not held.readers.isdisjoint(offer.readers) for held in reserved
-        )
-        return (
-            2 * moving >= most or 8 * len(waiting) >= most or (moving > 0 and moving + promised + 2 >= most)
-        )
+        return 2 * self._moving_steps(self._priority_of(offer)) >= most or 8 * len(waiting) >= most
