@@ -17,3 +17,7 @@ Counting bytes in place of slots does not help: eight steps of 8 MB do not fit i
 ## Test
 
 `test_an_alert_and_a_large_job_that_are_submitted_before_the_first_step_both_get_it` in `tests/simulated/jobs/test_summaries.py`, as an expected failure. It passes in the other order.
+
+## A later look
+
+Promising any job only four first steps, wherever a rank could not hold eight whole ones, would cure it. Every alert on large blocks would then be able to skip in a first burst of puts, also where no second job comes. That is worse, so it was not built.

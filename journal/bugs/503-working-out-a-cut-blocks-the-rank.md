@@ -36,3 +36,8 @@ With a step every 4 ms and 8,000 real probes, it skipped 155 and 178 steps befor
 Beyond the budget, a receipt's `nbytes` counts second copies too. A lent block that only several pipelines together read wholly is cut in `put`, not after it.
 
 The new job starts about 0.1 s later, since the alert's coming steps are now promised and it must be invited to them. The work still takes turns at the GIL with a solver in Python.
+
+## A later look
+
+With a step every 6.5 ms, five runs with 8,000 probes skipped 0, 0, 0, 1 and 1 steps of the alert, on a busy machine. A profile put the scheduler's longest stop at 0.24 s, all in `Demand`, against 0.4 s of promised steps. The worker's was 0.03 s.
+A quicker `Demand` would only move the number of probes at which it shows. The cure is to plan outside the scheduler's loop, which was not tried.

@@ -53,3 +53,11 @@ A task that is running as the next run opens is run again. A recipe's restored s
 - Holding a `submit` back until the draining jobs have gone was not built. A hung one never goes.
 - A new job's first step was first worked out from the plan without the draining jobs. It then got steps that had been promised beyond the real room, and a store overfilled (seed 3000114).
 - Draining became common, and the property test then found [850](850-draining-steps-crowd-few-workers.md).
+
+## A later look
+
+No one rule cures 515, 517 and 5528. Each test fills the workers with steps that were accepted for a hung analysis, and then demands room for more.
+Room could come only from dropping those steps or their second copies, which is a loss, or from passing the limit. Both rank above skips and refusals.
+
+One smaller rule was weighed on paper: lend nothing that the same job would need to reserve again in the next run. It would help only where the memory holds between two and three reservations.
+A job would then have no loan at twice its reservation, and some just below that, so more memory would make it skip sooner.

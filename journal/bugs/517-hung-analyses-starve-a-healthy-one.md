@@ -41,3 +41,7 @@ So the steps stay, and the others skip with a reason. One hang is provided for a
 ## Test
 
 `test_a_healthy_analysis_goes_on_however_many_others_hang` in `tests/simulated/jobs/test_memory.py` is expected to fail on the skips alone. It demands that nothing is lost, and that all go on once the hangs end.
+
+## A later look
+
+See [515](515-hung-job-blocks-the-next-run.md). Here the two hung analyses and the healthy one need at least eight steps, and their job has six.

@@ -22,3 +22,8 @@ The jobs still nearly fill those cores. In some runs ranks are then moved off an
 ## Test
 
 `test_a_job_that_only_takes_in_steps_is_not_reviewed` in `tests/simulated/jobs/test_records.py`. What is left has `test_small_lower_jobs_add_little_to_what_the_stores_do_before_an_alerts_result` in `tests/simulated/jobs/test_summaries.py`, as an expected failure. It counts the stores' calls, and not seconds.
+
+## A later look
+
+The test's count rises from 5,795 calls beside one lower job to 17,113 beside ten, and no function has over an eighth of that rise. Its window of 0.6 s holds the lower jobs' whole step and several heartbeats.
+So it cannot pass until a store handles an engine's pipelines together. Nothing was changed.

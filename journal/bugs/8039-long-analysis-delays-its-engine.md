@@ -17,3 +17,8 @@ None was tried. Guessing the long ones from a list was rejected with the design.
 ## Test
 
 None. The delay is real CPU time, which the simulator lacks, and on real processes a test would have to time speed.
+
+## A later look
+
+Each pipeline gets a turn of 50 ms in every round, so the delay is that of single long tasks. Shedding a pipeline in the middle of its first step would not shorten it.
+Only a first step in a process of its own would, and that brings a process for each job back ([6021](6021-many-small-jobs-delay-an-alert.md)). Neither was built.

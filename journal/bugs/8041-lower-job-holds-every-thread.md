@@ -17,3 +17,8 @@ None was tried. A worker could end a lower executor to make room.
 ## Test
 
 None. `ulimit -u` does not bind root, as whom the tests run, and an imitated limit would only show its own rule.
+
+## A later look
+
+The kernel compares the user's count of threads with the limit of the *calling* process. So each lower priority's executors could be given a lower soft `RLIMIT_NPROC`, and could then never take the last threads, on any worker of the machine.
+That needs no killing, but it needs a guess at how many to keep. It was not built, since it could not be tried: a run as an unprivileged user was refused, because that user may not run this machine's Python.

@@ -27,3 +27,8 @@ One arrangement is still refused. Two priorities have several readers each, only
 
 Below a job with its own code, a third or further priority may have less than half of the room above. On workers of over 10 GB so may the second, if both have several readers: 0.8.0 refused that on the largest workers.
 A standby of n > 1 workers gives each 1/(2n) of a room for second copies, where it gave 1/(n + 1). That shortens backlogs, and leaves larger steps pending until they are committed. The room for the step at work, and that of a priority with lags, are unchanged.
+
+## A later look
+
+Cutting a room if its *own* priority runs an analyst's code would pass the test. The refusal would remain for such code at a third priority that reads no particles, so that is no cure.
+Only cutting the rooms always is one. It takes a third of the second room from jobs that run on 0.8.0, and was again left.

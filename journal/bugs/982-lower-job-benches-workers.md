@@ -46,3 +46,9 @@ A whole fix needs ranks that send to different workers for different jobs.
 Letting the unfit workers serve, while the lower job waits like a hung one, was not built. It would lose nothing, but one unfit joiner would then stop that job for good. Benching it leaves the higher jobs the workers that they had before.
 
 Unfit workers could still hold second copies, since a standby runs no executor. That would keep a lone fit worker from being `degraded`, but give the higher jobs no cores. It was not built.
+
+## A later look
+
+One more rule was worked out on paper: the unfit workers get their ranks back once a higher job skips steps without them, and the lower job is then suspended.
+It was not built, for two reasons. The lower job's accepted steps would wait on workers that cannot run them, so a time limit would lose them, unless it first drained on the others.
+And a higher job that skips for its own slowness, as a slow PCA does, would stop the lower one for the whole run and gain nothing.
