@@ -225,9 +225,12 @@ class Voter:
         """
         buffers, outbox, priority = self._buffers, self._outbox, self._priority_of(offer)
         own = buffers.reserved.get(offer.step)
-        if not (own and own.entry.takes_slot and own.cut.size_bytes > SMALL_SHARE * buffers.pool.size_bytes):
+        if own is None or own.cut.size_bytes <= SMALL_SHARE * buffers.pool.size_bytes:
             return False
-        equal = {pipeline for pipeline, other in outbox.priorities.items() if other == priority}
+        if own.entry.takes_part and buffers.fits_part(own.readers.union(offer.readers), may_split=False):
+            return False
+        if not (equal := {pipeline for pipeline, other in outbox.priorities.items() if other == priority}):
+            return False
         lower = {pipeline for pipeline, other in outbox.priorities.items() if other <= priority}
         put = [outbox.entries[step] for step in outbox.in_slots()]
         promised = [held.readers for held in buffers.reserved.values() if held.entry.takes_slot]
