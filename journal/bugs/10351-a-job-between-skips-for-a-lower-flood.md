@@ -1,6 +1,6 @@
 # 10351: A job between the top one and a flood skips for the flood's sake
 
-State: partly fixed. Harm: promise. Found by a developer, a model, as a relative of the record tester's bug 10000.
+State: fixed. Harm: promise. Found by a developer, a model, as a relative of the record tester's bug 10000.
 
 ## How it showed
 
@@ -15,20 +15,26 @@ And where the top job's steps lie in parts of one slot, a part had room for that
 
 A rank counts only the tiles of an offer's own priority and above (`_is_behind` in `bridge/run/voter.py`). A part has room for all but the lowest priority, as long as a slot still holds four (`_shared_part_bytes` in `bridge/arrays/buffers.py`).
 
-These are the middle job's skips in 50 steps, over five to eight seeds.
+These are the middle job's skips in 50 steps, over five to twelve seeds.
 
-| The top job, and the middle one | Before | Counting by priority | And shared parts | And the last slot is left |
-|---|---|---|---|---|
-| A probe, and an eighth | 25 to 27 | 0 | 0 | 0 |
-| An eighth, and a probe | 36 | 36 | 0 | 0 to 5 |
+| The top job, and the middle one | Before | Counting by priority | And shared parts |
+|---|---|---|---|
+| A probe, and an eighth | 25 to 27 | 0 | 0 |
+| An eighth, and a probe | 36 | 36 | 0 |
 
-Without the last column's rule, a *slow* middle job took the slot that the flood had left, and cost the top job up to 3 steps. With it the top job skipped none in 64 runs of eight arrangements.
+A *slow* middle job, which now gets its steps, then held the slots that the flood had left, and cost the top job up to 3 steps. Two more rules ended that, in 24 runs of 24.
 
-**What is left** is that rule's price. Until a slot has been split, the middle job skips a step for which the top job has the last whole slot. Splitting the slot at that moment would probably cure it, and was not tried.
+- A priority and those below it together leave the top job the last slot (`_crowds_slots`, see [521](521-lower-priority-holds-back-higher.md)). With that alone the top job skipped a step in 6 of the 24 runs, against 3 before any of this.
+- A rank that needs a slot first hands over the steps that the primary has already. It used to take the oldest, whose flooded tiles were still on their way.
+
+## What did not work
+
+The first form of `_crowds_slots` also held a job back on ranks that it does not read. That cost the probe up to 31 steps, and was at first taken for the rule's price.
+It also missed a step that left a part for a whole slot, which cost the top job a step in 2 of 28 runs.
 
 ## Test
 
-In `tests/simulated/jobs/test_summaries.py`: `test_a_flood_costs_neither_of_two_higher_priorities_a_step`, and `test_a_probe_above_a_flood_shares_the_parts_of_a_slot_with_the_top_job`, whose second case is an expected failure.
+`test_a_flood_costs_neither_of_two_higher_priorities_a_step` and `test_a_slow_or_large_job_between_them_costs_the_top_one_none` in `tests/simulated/jobs/test_summaries.py`.
 
 ## Cost
 

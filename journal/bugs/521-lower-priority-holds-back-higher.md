@@ -5,7 +5,7 @@ State: fixed. Harm: promise. Known in 0.5.0, and shown by the record tester.
 ## Since a lower job's steps take only half of the slots
 
 A trace showed the lower job in three or all four of a rank's slots. It gives way once two of its steps are on their way, but by then it has been promised two more. The higher job then had one slot or none.
-Where a higher priority needs a slot, a lower one's steps that are promised or on their way may now take only half (`_crowds_slots` in `bridge/run/voter.py`). That cures the last of the three ways. The refusal for a lower job's memory stays a changed promise, as told below.
+Where a higher priority needs a slot, a lower one's steps that are promised or on their way may now take only half (`_crowds_slots` in `bridge/run/voter.py`). That replaces the rule of the next section, and cures the last of the three ways. The refusal for a lower job's memory stays a changed promise, as told below.
 
 These are the steps of 40 that a higher job skipped in the simulator, for six seeds. It reads three quarters of each block. The case with 2.2 had passed in the suite only by its seed.
 
@@ -18,7 +18,7 @@ These are the steps of 40 that a higher job skipped in the simulator, for six se
 | Half | None | None | A lower job that is 5 s behind on quick links skips 4 or 5 steps, since nothing hands its steps over. |
 | **Half, for steps that have yet to arrive** | None | None | That job skips none. |
 
-The lower job pays for it: on the slower links it skips 23 to 27 steps, where it skipped 9 to 12. `test_a_higher_job_skips_no_step_while_a_lower_one_starts_on_a_slow_link` has the case, and is no longer an expected failure.
+The lower job pays for it: on the slower links it skips 21 to 27 steps, where it skipped 9 to 12. `test_a_higher_job_skips_no_step_while_a_lower_one_starts_on_a_slow_link` has the case, and is no longer an expected failure.
 
 The sections below tell how things stood before that.
 

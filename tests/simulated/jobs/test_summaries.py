@@ -340,19 +340,9 @@ def skips_above_a_flood(top, middle=None, middle_task_s=None):
     return [sum(got.status == "skipped" for got in reader.reading.results) for reader in readers]
 
 
-@pytest.mark.parametrize(("top", "middle"), [("peak", "peak"), ("peak", "corner"), ("corner", "eighth")])
+@pytest.mark.parametrize(("top", "middle"), [("peak", "corner"), ("corner", "eighth"), ("eighth", "corner")])
 def test_a_flood_costs_neither_of_two_higher_priorities_a_step(top, middle):
     assert skips_above_a_flood(top, middle) == [0, 0]
-
-
-@pytest.mark.parametrize(
-    "most_skips",
-    [15, pytest.param(0, marks=pytest.mark.xfail(strict=False, raises=AssertionError, reason="bug 10351"))],
-)
-def test_a_probe_above_a_flood_shares_the_parts_of_a_slot_with_the_top_job(most_skips):
-    """Only some draws cost it a step."""
-    top_skips, middle_skips = skips_above_a_flood("eighth", "corner")
-    assert top_skips == 0 and middle_skips <= most_skips
 
 
 @pytest.mark.parametrize(

@@ -335,6 +335,8 @@ class RunSession:
         if room <= 0:
             # The next offer will need room too, but the latest steps are likely to have expired by then.
             candidates = held if room else held[:-2]
+            # Those that the primary has come first, since a lower priority's tiles may be long on their way.
+            candidates = sorted(candidates, key=lambda step: bool(self._outbox.entries[step].unconfirmed))
             self._outbox.replicate(
                 [step for step in candidates if self._may_hand_over(step)][: max(1, -room)]
             )
