@@ -225,7 +225,7 @@ class Voter:
         """
         buffers, outbox, priority = self._buffers, self._outbox, self._priority_of(offer)
         own = buffers.reserved.get(offer.step)
-        if own is None or own.cut.size_bytes <= SMALL_SHARE * buffers.pool.size_bytes:
+        if not (own and own.cut.takes_slot and own.cut.size_bytes > SMALL_SHARE * buffers.pool.size_bytes):
             return False
         if own.entry.takes_part and buffers.fits_part(own.readers.union(offer.readers), may_split=False):
             return False
