@@ -27,6 +27,9 @@ A *slow* middle job, which now gets its steps, then held the slots that the floo
 - A priority and those below it together leave the top job the last slot (`_crowds_slots`, see [521](521-lower-priority-holds-back-higher.md)). With that alone the top job skipped a step in 6 of the 24 runs, against 3 before any of this.
 - A rank that needs a slot first hands over the steps that the primary has already. It used to take the oldest, whose flooded tiles were still on their way.
 
+On real processes, with the links and the flood of bug 10000, a middle job that reads a twelfth skipped 110 of 120 steps before and none afterwards, in one run each on a busy machine.
+Its results were then up to 4.6 s late, so only 93 had come when the run ended. That delay was not traced.
+
 ## What did not work
 
 The first form of `_crowds_slots` also held a job back on ranks that it does not read. That cost the probe up to 31 steps, and was at first taken for the rule's price.

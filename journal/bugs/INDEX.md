@@ -42,7 +42,7 @@ This page is generated. [The README](README.md) explains it.
 | [9602](9602-state-may-not-share-a-factory.md) | A state is refused for the factory of its `defaultdict` | stops |
 | [10203](10203-new-workers-get-ranks-while-cold.md) | New workers get ranks before they have loaded the jobs | stops |
 
-## Partly fixed: 56
+## Partly fixed: 55
 
 | Number | Bug | Harm |
 |---|---|---|
@@ -53,7 +53,6 @@ This page is generated. [The README](README.md) explains it.
 | [507](507-peek-doubles-a-ranks-memory.md) | A peek doubles a rank's memory | stops |
 | [515](515-hung-job-blocks-the-next-run.md) | A hung or slow job holds the next run back | stops |
 | [517](517-hung-analyses-starve-a-healthy-one.md) | Several hung analyses starve a healthy one | stops |
-| [521](521-lower-priority-holds-back-higher.md) | A lower priority holds a higher one back in three more ways | promise |
 | [705](705-tests-that-fail-now-and-then.md) | Tests that fail by chance | promise |
 | [881](881-earlier-exit-handler.md) | An exit handler from before `tailrace_open` finds its bridge closed | promise |
 | [982](982-lower-job-benches-workers.md) | A lower job's missing module keeps workers from the higher jobs | promise |
@@ -103,7 +102,7 @@ This page is generated. [The README](README.md) explains it.
 | [9401](9401-old-state-goes-on-on-a-single-block.md) | An earlier release's state behind values for each block goes on on a single block | wrong |
 | [10200](10200-slow-ranks-set-off-a-run-of-detours.md) | A slow machine of ranks sets off a run of detours | stops |
 
-## Fixed: 1393
+## Fixed: 1395
 
 | Number | Bug | Harm |
 |---|---|---|
@@ -239,6 +238,7 @@ This page is generated. [The README](README.md) explains it.
 | [518](518-long-window-backlog-starves-alert.md) | A hung job with a long window slows a higher priority | promise |
 | [519](519-failover-lifts-a-suspension.md) | A failover lifts a suspension | promise |
 | [520](520-lower-job-shrinks-window.md) | A lower job shrinks the top job's window | promise |
+| [521](521-lower-priority-holds-back-higher.md) | A lower priority holds a higher one back in three more ways | promise |
 | [522](522-nbytes-understates.md) | `nbytes` understates what is sent | promise |
 | [601](601-steering-goes-back.md) | A replaced job's backlog overwrites newer steering values | wrong |
 | [602](602-aborted-is-empty.md) | `job.aborted` is empty after an aborted run | wrong |
@@ -1494,6 +1494,7 @@ This page is generated. [The README](README.md) explains it.
 | [10250](10250-a-seal-benches-workers-for-a-second-of-silence.md) | Any seal benches the workers that have been silent for a second | stops |
 | [10251](10251-a-sound-worker-is-benched-for-a-starved-one.md) | A sound worker is benched in favour of a starved one | stops |
 | [10350](10350-a-lower-jobs-hang-takes-a-higher-ones-room.md) | A lower job's hang moves ranks to where a higher job's particles have no room | promise |
+| [10351](10351-a-job-between-skips-for-a-lower-flood.md) | A job between the top one and a flood skips for the flood's sake | promise |
 | [10400](10400-a-replacement-ousts-a-job-that-has-yet-to-start.md) | A replacement ousts a job that has yet to start in its run | promise |
 | [10401](10401-promised-sums-turn-into-elements.md) | Steps that were promised as sums are sent as elements | promise |
 | [10450](10450-a-paused-watcher-tells-of-trouble.md) | A paused watcher tells of a stall or a lost cluster | promise |
