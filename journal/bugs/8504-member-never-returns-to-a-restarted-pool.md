@@ -1,6 +1,6 @@
 # 8504: A running member never returns to a pool that is started again
 
-State: open. Harm: stops. Found by the tester of pools, a model.
+State: fixed. Harm: stops. Found by the tester of pools, a model.
 
 ## How it showed
 
@@ -12,8 +12,13 @@ After `tailrace stop`, and `tailrace pool` in the same folder, the member had 23
 
 ## Fix
 
-None was tried. A rank could ask whenever its cluster is lost.
+Rank 0 asks for a place whenever its links to the cluster are lost, and withdraws the request once they are back. So a failover writes and removes one empty file.
+A member that asks while its open cluster does not answer is still called `running`, with that remark.
 
 ## Test
 
-`tests/known/cases/member_never_returns_to_a_pool.py` is an expected failure.
+`test_a_running_member_returns_to_a_pool_that_was_stopped_and_started_again` in `tests/cluster/pool/test_troubles.py`. The tester's case passed.
+
+## Cost
+
+A living member that reaches the folder but not its cluster keeps its place until it ends.

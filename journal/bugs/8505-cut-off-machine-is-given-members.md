@@ -1,6 +1,6 @@
 # 8505: A pool's machine that is cut off, but reaches the folder, is given new members
 
-State: open. Harm: stops. Found by the tester of pools, a model.
+State: fixed. Harm: stops. Found by the tester of pools, a model.
 
 ## How it showed
 
@@ -12,8 +12,18 @@ A new member was seated on it, stayed `starting` with no remark, and skipped all
 
 ## Fix
 
-None was tried. A machine whose workers its clusters call silent could count as silent, and a cluster could open with the workers that it has.
+Each agent holds a port without listening on it, and dials those of the others once a second (`pool/reach.py`). A refusal shows that the network leads there, even while that agent is paused.
+A machine is cut off once it has missed half of the pool for 10 s, while another reaches most of it. The planner treats it as one that is leaving: it gets no newcomers, and its members move as far as there is room.
 
 ## Test
 
-`tests/known/cases/cut_off_machine_gets_members.py` is an expected failure. It judges only the new member.
+`test_a_machine_that_does_not_reach_the_others_says_so` in `tests/cluster/pool/test_troubles.py`, `tests/unit/pool/test_reach.py`, and `test_a_machine_that_is_cut_off_gets_no_newcomer_and_its_members_move`. The tester's case passed in network namespaces, and the running member had moved too.
+
+## Cost
+
+Each agent sends one dial a second to each other machine, and reads its file. That was not measured on a large pool.
+In a pool of two machines neither can be blamed, so a cut between them still holds up new members. Members whose ranks reach only the smaller side of a cut are moved away from them.
+
+## What was weighed
+
+The clusters' own verdicts need no new dials, but the two sides of a cut call each other silent, and an idle machine has no cluster. A newcomer would have tried pair after pair of machines, for 10 s each.

@@ -1,6 +1,6 @@
 # 8519: Members of a lost allocation hold the next pool's places for ever
 
-State: open. Harm: stops. Found by the tester of pools, a model.
+State: fixed. Harm: stops. Found by the tester of pools, a model.
 
 ## How it showed
 
@@ -12,8 +12,13 @@ The dead member's new scheduler waits for its silent workers until a simulation 
 
 ## Fix
 
-None was tried. A seat with no request and no living worker of its own could give its place back, or say what it waits for.
+The silent workers may only be paused, so they are not given up. But the cluster's new workers hold nothing. Its home calls it deserted if no simulation asks for it, no worker has told the scheduler of an earlier epoch, and the old workers have been silent for 10 s.
+The planner serves a deserted cluster after the queue, and takes its workers away while anybody waits. Its scheduler stays, so the old workers can return or be given up. The status says what it waits for.
 
 ## Test
 
-`tests/known/cases/dead_member_holds_the_next_pool.py` is an expected failure.
+`test_a_dead_member_with_silent_workers_holds_no_place_and_is_recorded_when_they_return` in `tests/cluster/pool/test_troubles.py`, and `test_a_deserted_cluster_has_workers_only_while_nobody_waits`. The tester's case passed.
+
+## Cost
+
+The place is held for the first 10 s of the new scheduler. Each such member keeps one idle scheduler, outside the places.

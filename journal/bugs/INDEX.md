@@ -2,7 +2,7 @@
 
 This page is generated. [The README](README.md) explains it.
 
-## Open: 35
+## Open: 31
 
 | Number | Bug | Harm |
 |---|---|---|
@@ -33,10 +33,6 @@ This page is generated. [The README](README.md) explains it.
 | [8041](8041-lower-job-holds-every-thread.md) | Under a limit on threads, a lower job can keep a higher one's executor from loading | stops |
 | [8043](8043-deadline-misses-a-head-start.md) | A deadline does not count a head start's time | promise |
 | [8045](8045-full-load-was-never-carried.md) | The brief's full load was never carried | promise |
-| [8504](8504-member-never-returns-to-a-restarted-pool.md) | A running member never returns to a pool that is started again | stops |
-| [8505](8505-cut-off-machine-is-given-members.md) | A pool's machine that is cut off, but reaches the folder, is given new members | stops |
-| [8519](8519-dead-member-holds-the-next-pools-place.md) | Members of a lost allocation hold the next pool's places for ever | stops |
-| [8856](8856-killed-member-looks-finished.md) | In a recorded scan, a killed member looks like one that finished | promise |
 | [8953](8953-sharded-jax-array-is-gathered.md) | A JAX array on several devices is gathered whole in every `put` | promise |
 | [8957](8957-fortran-component-is-copied-whole.md) | gfortran copies a component of an array of a derived type whole | stops |
 | [9602](9602-state-may-not-share-a-factory.md) | A state is refused for the factory of its `defaultdict` | stops |
@@ -102,7 +98,7 @@ This page is generated. [The README](README.md) explains it.
 | [9401](9401-old-state-goes-on-on-a-single-block.md) | An earlier release's state behind values for each block goes on on a single block | wrong |
 | [10200](10200-slow-ranks-set-off-a-run-of-detours.md) | A slow machine of ranks sets off a run of detours | stops |
 
-## Fixed: 1395
+## Fixed: 1402
 
 | Number | Bug | Harm |
 |---|---|---|
@@ -1383,6 +1379,8 @@ This page is generated. [The README](README.md) explains it.
 | [8501](8501-sigterm-to-two-pool-commands-leaves-members-without-a.md) | SIGTERM to two pool commands leaves members without a recorder | lost |
 | [8502](8502-a-time-limit-kills-the-recorders-that-are-saving.md) | A time limit kills the recorders that are saving | lost |
 | [8503](8503-a-cancel-just-after-the-homes-loss-leaves-results.md) | A cancel just after the home's loss leaves results unrecorded | lost |
+| [8504](8504-member-never-returns-to-a-restarted-pool.md) | A running member never returns to a pool that is started again | stops |
+| [8505](8505-cut-off-machine-is-given-members.md) | A pool's machine that is cut off, but reaches the folder, is given new members | stops |
 | [8506](8506-a-lower-jobs-full-disk-keeps-a-safety-alert.md) | A lower job's full disk keeps a safety alert out of new members | stops |
 | [8507](8507-a-derivative-without-keep-blocks-the-queue.md) | A derivative without `keep` blocks the queue | stops |
 | [8508](8508-renaming-the-results-between-two-batches-stalls-the-pool.md) | Renaming the results between two batches stalls the pool | stops |
@@ -1396,6 +1394,7 @@ This page is generated. [The README](README.md) explains it.
 | [8516](8516-a-paused-watch-never-tells-of-a-member-that.md) | A paused watch never tells of a member that came and went | untold |
 | [8517](8517-cancelling-a-kept-job-makes-every-running-member-hold.md) | Cancelling a kept job makes every running member hold its place | stops |
 | [8518](8518-an-edit-from-another-processor-resets-a-members-state.md) | An edit from another processor resets a member's state | lost |
+| [8519](8519-dead-member-holds-the-next-pools-place.md) | Members of a lost allocation hold the next pool's places for ever | stops |
 | [8601](8601-submit-notify-exits-before-a-slow-alerts-last-firing.md) | `submit --notify` exits before a slow alert's last firing | untold |
 | [8602](8602-an-alert-that-hangs-alone-is-never-called-blind.md) | An alert that hangs alone is never called blind | untold |
 | [8604](8604-a-second-alert-in-one-analysis-waits-out-the.md) | A second alert in one analysis waits out the quiet time | promise |
@@ -1423,6 +1422,7 @@ This page is generated. [The README](README.md) explains it.
 | [8853](8853-one-silent-cluster-makes-the-whole-scans-page-stale.md) | One silent cluster makes the whole scan's page stale | promise |
 | [8854](8854-a-live-member-whose-alert-has-fired-is-not.md) | A live member whose alert has fired is not marked | wrong |
 | [8855](8855-after-a-clusters-replacement-all-earlier-steps-count-as.md) | After a cluster's replacement, all earlier steps count as skipped | wrong |
+| [8856](8856-killed-member-looks-finished.md) | In a recorded scan, a killed member looks like one that finished | promise |
 | [8857](8857-after-a-new-token-the-dashboards-token-file-is.md) | After a new token, the dashboard's token file is out of date | promise |
 | [8858](8858-an-alerts-ring-is-drawn-on-the-wrong-plane.md) | An alert's ring is drawn on the wrong plane | promise |
 | [8951](8951-a-woken-scheduler-brings-a-stopped-recipe-back.md) | A woken scheduler brings a stopped recipe back | promise |
@@ -1498,6 +1498,9 @@ This page is generated. [The README](README.md) explains it.
 | [10400](10400-a-replacement-ousts-a-job-that-has-yet-to-start.md) | A replacement ousts a job that has yet to start in its run | promise |
 | [10401](10401-promised-sums-turn-into-elements.md) | Steps that were promised as sums are sent as elements | promise |
 | [10450](10450-a-paused-watcher-tells-of-trouble.md) | A paused watcher tells of a stall or a lost cluster | promise |
+| [10451](10451-sigterm-to-the-agents-alone-saves-nothing.md) | SIGTERM to a pool's agents alone saves nothing | lost |
+| [10452](10452-a-paused-home-cancels-the-next-job.md) | A paused home cancels a job's successor | lost |
+| [10453](10453-changes-of-a-job-count-as-crashes.md) | A pool counts the changes of a job as crashes | promise |
 | [10500](10500-a-recorder-leaves-with-an-outdated-copy.md) | After SIGTERM a recorder leaves with an outdated copy of a capture | lost |
 | [10550](10550-ranks-wait-in-a-held-workers-lobby.md) | Ranks wait in the lobby of a worker that is held down | stops |
 | [10551](10551-a-reset-strands-a-step-behind-the-gil.md) | A reset strands a step while the solver holds the GIL | promise |

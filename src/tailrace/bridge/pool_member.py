@@ -53,7 +53,7 @@ class MemberFiles(NamedTuple):
 
     @property
     def request(self) -> Path:
-        """An empty file that rank 0 keeps fresh for as long as it is in no run."""
+        """An empty file that rank 0 keeps fresh for as long as it is in no run, or has lost its cluster."""
         return self.pool / QUEUE / self.key
 
     @property
@@ -102,7 +102,7 @@ class Applicant:
     """One rank's dealings with its address, if that turns out to be a pool's folder.
 
     The folder may not exist yet when the simulation starts, and its file system may stall. So this looks
-    only from other threads, and only while the rank is in no run.
+    only from other threads, and only while the rank has no cluster.
     """
 
     def __init__(self, address: str, description: Description, ranks: int, launch: str | None) -> None:

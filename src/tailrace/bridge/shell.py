@@ -294,11 +294,12 @@ class RankShell(Shell[Rank]):
         self._note_waiting()
 
     def _ask_for_place(self) -> None:
-        if self._applicant and self._applicant.may_ask and self._is_in_no_run():
-            self.spawn(self._applicant.ask_while(self._is_in_no_run))
+        if self._applicant and self._applicant.may_ask and self._lacks_cluster():
+            self.spawn(self._applicant.ask_while(self._lacks_cluster))
 
-    def _is_in_no_run(self) -> bool:
-        return not (self.machine.session or self.machine.closing or self.is_stopping)
+    def _lacks_cluster(self) -> bool:
+        session = self.machine.session
+        return (session is None or session.links.lost) and not (self.machine.closing or self.is_stopping)
 
     def stop(self) -> None:
         _running.discard(self)

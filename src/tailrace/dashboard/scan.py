@@ -31,7 +31,7 @@ from tailrace.dashboard.views.values import counted
 from tailrace.pool.api import STATUS_PATIENCE_S, Pool, PoolMember
 from tailrace.pool.folder import PoolFolder
 from tailrace.recording import manifest
-from tailrace.recording.members import MemberRecordings
+from tailrace.recording.members import MemberRecordings, RecordedMember
 
 REFRESH_S = 1.0
 REFRESH_SHARE = 0.25
@@ -166,9 +166,7 @@ class RecordedScan:
             )
             kept = [job.keep for job in PoolFolder(self._directory).jobs().values() if job.keep]
         else:
-            recorded = MemberRecordings(self._directory).members()
-            described = [own.in_run(next(reversed(own.runs), "")) for own in recorded]
-            members = [PoolMember(own.name, "ended", own.parameters, [], None, "", None) for own in described]
+            members = [*map(_ended, MemberRecordings(self._directory).members())]
             monitors, kept = {}, [str(self._directory)]
         sources: dict[str, Monitor | Path] = {}
         summarised, self._reading_s = [], 0.0
@@ -227,6 +225,12 @@ class RecordedScan:
 
 def is_scan(directory: Path) -> bool:
     return MemberRecordings(directory).exists() or PoolFolder(directory).processes.is_dir()
+
+
+def _ended(member: RecordedMember) -> PoolMember:
+    parameters = member.in_run(next(reversed(member.runs), "")).parameters
+    remark = f"its run {member.ending.description}" if member.ending else ""
+    return PoolMember(member.name, "ended", parameters, [], None, remark, None)
 
 
 def _is_recording(path: Path) -> bool:

@@ -25,6 +25,7 @@ from tailrace.pool import roles
 from tailrace.pool.folder import POLL_S, SILENT_S, PoolFolder, PoolJob
 from tailrace.pool.hosting import JOB, SCHEDULER, Home
 from tailrace.pool.processes import Processes
+from tailrace.pool.reach import NetworkWatch
 from tailrace.pool.seating import MemberSeat, PoolMachine, SeatingPlan, next_plan
 from tailrace.preload import ONE_THREAD
 from tailrace.recording.members import JSON_FILES
@@ -73,11 +74,11 @@ def serve(
         raise ClusterError(
             f"the machine {settings.machine.name!r} already serves the pool {pool.path}"
         ) from None
-    with lock:
+    with lock, NetworkWatch(pool, own.name, host or "127.0.0.1") as reach:
         loops.raise_file_limit()
         os.environ.update(ONE_THREAD)
         executors.prepare("tailrace.pool.preloaded")
-        Agent(pool, settings, lock).run()
+        Agent(pool, settings, lock, reach).run()
 
 
 def _despite_errors(turn: Callable[[], None], said: set[str]) -> None:
@@ -92,8 +93,10 @@ def _despite_errors(turn: Callable[[], None], said: set[str]) -> None:
 
 
 class Agent:
-    def __init__(self, pool: PoolFolder, settings: AgentSettings, lock: storage.WriterLock) -> None:
-        self.pool, self.settings, self._lock = pool, settings, lock
+    def __init__(
+        self, pool: PoolFolder, settings: AgentSettings, lock: storage.WriterLock, reach: NetworkWatch
+    ) -> None:
+        self.pool, self.settings, self._lock, self._reach = pool, settings, lock, reach
         self.plan, self.jobs = pool.plan(), pool.jobs()
         self.is_leaving = self.is_stopped = False
         self._heeds_second_signal = False
@@ -112,6 +115,7 @@ class Agent:
         for path in self._lock.directory.glob(JSON_FILES):  # An earlier agent has left these.
             self._attend(path.stem)
         (planner := threading.Thread(target=self._plan_when_chosen, daemon=True)).start()
+        threading.Thread(target=self._watch_network, daemon=True).start()
         logger.info("serving the pool %s with %d places", self.pool.path, self.settings.machine.places)
         said: set[str] = set()
         while self._attendants or not (self.is_leaving or self.is_stopped):
@@ -160,10 +164,25 @@ class Agent:
         homes = {cluster: thread.home for cluster, thread in self._attendants.items() if thread.home}
         idle = [cluster for cluster, home in homes.items() if home.is_idle]
         ended = [cluster for cluster, home in homes.items() if home.has_ended]
-        machine = replace(self.settings.machine, is_leaving=self.is_leaving, idle=idle, ended=ended)
+        machine = replace(
+            self.settings.machine,
+            is_leaving=self.is_leaving,
+            idle=idle,
+            ended=ended,
+            deserted=[cluster for cluster, home in homes.items() if home.is_deserted],
+            address=self._reach.address,
+            reaches_most=self._reach.reaches_most,
+            is_cut_off=self._reach.is_cut_off,
+        )
         if machine != self._announced or time.monotonic() >= self._renewed_at + storage.RENEWAL_S:
             contact.write(self._file, machine)
             self._announced, self._renewed_at = machine, time.monotonic()
+
+    def _watch_network(self) -> None:
+        said: set[str] = set()
+        while not self.is_stopped:
+            _despite_errors(self._reach.look, said)
+            time.sleep(storage.RENEWAL_S)
 
     def _plan_when_chosen(self) -> None:
         said: set[str] = set()

@@ -130,7 +130,8 @@ class Pool(Closable):
     def members_by(self, status_of: Callable[[str], Status | None]) -> list[PoolMember]:
         """As `members`, for a caller that follows their clusters by itself."""
         self._folder.require()
-        plan, requests, has_machines = self._folder.plan(), self._folder.requests(), bool(self.machines())
+        plan, requests, alive = self._folder.plan(), self._folder.requests(), self.machines()
+        deserted = {cluster for machine in alive for cluster in machine.deserted}
         places = {key: place for place, key in enumerate(plan.queue, 1)}
 
         def member(key: str) -> PoolMember | None:
@@ -143,11 +144,13 @@ class Pool(Closable):
             state: Literal["queued", "starting", "running", "finished", "ended"]
             if status and status.run and status.run.state == "running":
                 state = "running"
-            elif key in requests:
+            elif key in requests and (status or not (seat and self._folder.member(key).cluster.exists())):
                 state = "starting" if seat else "queued"
                 if not seat:
                     place = f"number {places.get(key, len(places) + 1)} in the queue"
-                    remarks = [place if has_machines else "no machine runs `tailrace pool`"]
+                    remarks = [place if alive else "no machine runs `tailrace pool`"]
+            elif seat and seat.cluster in deserted:
+                state, remarks = "running", ["its cluster waits for its silent workers, or for `give-up`"]
             elif seat:
                 state = "finished" if status or report.cluster == seat.cluster else "running"
                 remarks += [f"it keeps its place for {report.holding}"] * bool(report.holding)

@@ -3,6 +3,7 @@
 import secrets
 import time
 from collections.abc import Mapping
+from contextlib import suppress
 from functools import partial
 from math import inf
 from pathlib import Path
@@ -19,8 +20,9 @@ from tailrace.pool import folder, roles
 from tailrace.pool.folder import MemberReport, PoolFolder, PoolJob
 from tailrace.pool.processes import Processes
 from tailrace.pool.seating import MemberSeat
+from tailrace.protocol.control.endings import NO_REASON, EndReason
 from tailrace.protocol.control.placement import Placement
-from tailrace.protocol.state.legs import Leg, whole_run
+from tailrace.protocol.state.legs import whole_run
 from tailrace.recording.members import MemberRecordings
 from tailrace.worker.cluster.departure import irreplaceable_data
 
@@ -44,16 +46,18 @@ class Home:
         self._cluster, self._contact_file = cluster, cluster / "contact.json"
         self._lost_timeout_s = lost_timeout_s
         self._given_file = cluster / "given.json"
-        self._given = folder.read(self._given_file, dict[str, PoolJob]) or {}
+        self._given: dict[str, PoolJob] = {}
         """By name: each job that the pool has begun to submit to this cluster, and has not finished with."""
         self._description = pool.description(key)
-        self._described: set[tuple[str, str]] = set()
-        """The jobs whose directories have the member's description for a run, each with that run."""
+        self._described: dict[tuple[str, str], EndReason] = {}
+        """By job and run: the run's ending, once the job's directory has that and the member's parameters."""
         self._report = pool.report(key)
         self._client: Client | None = None
         self.is_open = self._files.cluster.resolve() == cluster
         self.is_idle = False
         """Whether the cluster only stays for results that are in its memory alone."""
+        self.is_deserted = False
+        """Whether it has no simulation, and none of the workers that it had, so that it can only wait."""
         self.has_ended = False
         self._offered_at: float | None = None
         """When the jobs were first given to the cluster."""
@@ -65,12 +69,15 @@ class Home:
         if is_leaving and not self.is_open:  # No rank has seen the cluster, so the member may get another.
             self.has_ended = True
             return
+        if is_leaving != storage.exists(leaving := roles.leaving_file(self._contact_file)):
+            with suppress(OSError):  # A full disk must not keep the cluster from its recorders.
+                leaving.touch() if is_leaving else leaving.unlink()
         is_requested = storage.exists(self._files.request)  # A rank takes this back once its run is open.
         try:
             client = self._connected()
             overview = loops.call(client.directory.describe_once())
         except ClusterError:
-            self.is_idle = False
+            self.is_idle = self.is_deserted = False
             if not is_leaving:  # It refuses to start while another scheduler answers.
                 storage.make_folders(self._cluster)
                 work = partial(
@@ -82,15 +89,21 @@ class Home:
                 )
                 self._processes.start(SCHEDULER, work)
             return
+        silent_s = min((silence.seconds for silence in overview.absent), default=0.0)
+        self.is_deserted = overview.is_learning and not is_requested and silent_s >= folder.SILENT_S
         if overview.is_learning or not self._description:
             return
+        # Another machine may have been home during a pause. Whatever the placement has is in these files.
+        self._given = folder.read(self._given_file, dict[str, PoolJob]) or {}
+        if any(jobs.get(name) != job for name, job in self._given.items()):
+            jobs = self._pool.jobs()
         placement, name = client.directory.placement, self._description.name
         wanted = {job.name: job for job in jobs.values() if not job.is_cancelled and job.is_for(name)}
         active = {listing.name: listing for listing in listings.submitted(placement) if listing.is_active}
         served = [*self._given.values(), *wanted.values()]  # A cancelled job's results need their name too.
         errors = self._serve_jobs(client, wanted, active)
         if placement.run:
-            errors = self._describe(client, placement.run, served) | errors
+            errors = self._describe(client, placement, served) | errors
         if not self.is_open and len(placement.members) >= max(1, len(seat.workers)):
             self._open_if_ready(wanted, active, errors)
         is_over = not (overview.open_run or is_requested)
@@ -129,17 +142,20 @@ class Home:
             self._client = Client(self._contact_file, timeout=PATIENCE_S)
         return self._client
 
-    def _describe(self, client: Client, leg: Leg, jobs: list[PoolJob]) -> dict[str, str]:
+    def _describe(self, client: Client, placement: Placement, jobs: list[PoolJob]) -> dict[str, str]:
         """A launch's parameters count once it has become a run. Returns the errors by job."""
+        leg, run = placement.run, placement.run.whole_run
+        endings = (listing.run_endings.get(run) for listing in listings.submitted(placement))
+        ending = next(filter(None, endings), NO_REASON)
         if storage.exists(given := self._files.launch(loops.call(client.directory.run(leg)).launch)):
             given.replace(self._pool.description_file(self._files.key))
             self._description = self._pool.description(self._files.key)
         errors = {}
         for job in jobs:
-            if self._description and job.keep and (job.id, leg.whole_run) not in self._described:
+            if self._description and job.keep and self._described.get((job.id, run)) != ending:
                 try:
-                    MemberRecordings(job.keep).describe(self._description, leg.whole_run)
-                    self._described.add((job.id, leg.whole_run))
+                    MemberRecordings(job.keep).describe(self._description, run, ending)
+                    self._described[job.id, run] = ending
                 except (OSError, ValueError) as error:
                     errors[job.name] = f"the member's parameters cannot be recorded: {error}"
         return errors
@@ -155,15 +171,17 @@ class Home:
             if name in wanted and wanted[name].id == job.id:
                 continue
             if name in active and job.keep:
-                work = partial(roles.cancel_job, self._contact_file, job, self._description.name)
-                self._processes.start(CANCEL + name, work)
-            elif name in active:
-                client.job(name).cancel()
+                work = partial(
+                    roles.cancel_job, self._contact_file, job, self._description.name, active[name].id
+                )
+                self._processes.start(CANCEL + name, work, task=job.id)
+            elif name in active and (own := client.job(name)).id == active[name].id:
+                own.cancel()
             if name in active or not running.isdisjoint([JOB + name, CANCEL + name]):
                 continue
             if job.keep and not self._is_done(job):
                 work = partial(roles.finish_job, self._contact_file, job, self._description.name)
-                self._processes.start(JOB + name, work, self._error_file(job))
+                self._processes.start(JOB + name, work, self._error_file(job), f"rest of {job.id}")
                 if error := folder.read(self._error_file(job), str):
                     errors[name] = error
             else:
@@ -180,7 +198,7 @@ class Home:
             is_served = name in active and (job.keep is None or JOB + name in running)
             if not is_served and given[name].id == job.id:
                 work = partial(roles.run_job, *member, job, self._report.saved.get(job.id))
-                self._processes.start(JOB + name, work, self._error_file(job))
+                self._processes.start(JOB + name, work, self._error_file(job), job.id)
             if is_served and (refusal := active[name].refusal):
                 errors[name] = refusal.reason
             elif not is_served and (error := folder.read(self._error_file(job), str)):

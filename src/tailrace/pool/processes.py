@@ -17,7 +17,7 @@ from tailrace.protocol import paths
 from tailrace.worker.execution import starting
 
 FIRST_PAUSE_S, LONGEST_PAUSE_S = 0.5, 30.0
-"""The time between two starts of one role. It doubles while they come in quick succession."""
+"""The time between two starts of one role for one task. It doubles while they come in quick succession."""
 
 
 class _Started(Struct):
@@ -49,8 +49,8 @@ class Processes:
         self._pool, self._cluster, self._label, self._detaches = pool, cluster, label, detaches
         self._path = self._file_of(machine)
         self._by_role = self._listed_by(machine)
-        self._last_starts: dict[str, tuple[float, float]] = {}
-        """By role: when it was last started, and the pause until it may be again."""
+        self._last_starts: dict[tuple[str, str], tuple[float, float]] = {}
+        """By role and task: when it was last started, and the pause until it may be again."""
 
     def started_on(self, machine: str) -> set[str]:
         """The roles that another machine has started for the cluster."""
@@ -60,14 +60,19 @@ class Processes:
         self._by_role = {role: started for role, started in self._by_role.items() if started.is_alive}
         return set(self._by_role)
 
-    def start(self, role: str, work: Callable[[], None], error_file: Path | None = None) -> None:
-        """Does nothing while the role is taken, or if it was started only just now."""
+    def start(
+        self, role: str, work: Callable[[], None], error_file: Path | None = None, task: str = ""
+    ) -> None:
+        """Does nothing while the role is taken, or if it was started for the same `task` only just now."""
         now = time.monotonic()
-        started_at, pause_s = self._last_starts.get(role, (-LONGEST_PAUSE_S, 0.0))
+        started_at, pause_s = self._last_starts.get((role, task), (-LONGEST_PAUSE_S, 0.0))
         if role in self._by_role or now < started_at + pause_s:
             return
         is_relapse = now < started_at + 2 * LONGEST_PAUSE_S
-        self._last_starts[role] = now, min(LONGEST_PAUSE_S, max(FIRST_PAUSE_S, 2 * pause_s * is_relapse))
+        self._last_starts[role, task] = (
+            now,
+            min(LONGEST_PAUSE_S, max(FIRST_PAUSE_S, 2 * pause_s * is_relapse)),
+        )
         arguments = f"{self._label} {role}", self._detaches, work, error_file
         pid = starting.start_unwatched(starting.context.Process(target=roles.main, args=arguments))
         if (born := _born(pid)) is not None:

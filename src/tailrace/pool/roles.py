@@ -87,15 +87,19 @@ def run_job(pool: Path, contact_file: Path, member: str, job: PoolJob, saved: st
         if job.keep is None:
             submit.submit(client, wanted, paths.path_of(saved) if saved else None)
         else:
-            _record(partial(submit.submit_and_keep, client, wanted), job, member)
+            _record(partial(submit.submit_and_keep, client, wanted), contact_file, job, member)
     done_file(contact_file, job).touch()
 
 
-def cancel_job(contact_file: Path, job: PoolJob, member: str) -> None:
-    """A cancel drops a job's states. So a kept one is halted and saved first, for the job that may follow."""
+def cancel_job(contact_file: Path, job: PoolJob, member: str, submitted: int) -> None:
+    """A cancel drops a job's states. So a kept one is halted and saved first, for the job that may follow.
+
+    `submitted` is its id in the cluster. After a pause of this machine, its name may be its successor's.
+    """
     assert job.keep
     with Client(contact_file) as client:
-        own = client.job(job.name)
+        if (own := client.job(job.name)).id != submitted:
+            return
         assert isinstance(own, RecipeJob)
         halt = Cancel(own.id, keeps_states=True)
         loops.call(client.directory.ask(halt, Reply, patience_s=client.directory.timeout_s))
@@ -108,7 +112,7 @@ def cancel_job(contact_file: Path, job: PoolJob, member: str) -> None:
 def finish_job(contact_file: Path, job: PoolJob, member: str) -> None:
     """Records what is left of a kept job that has been cancelled."""
     with Client(contact_file) as client:
-        _record(partial(submit.record_rest, client), job, member)
+        _record(partial(submit.record_rest, client), contact_file, job, member)
     done_file(contact_file, job).touch()
 
 
@@ -117,10 +121,15 @@ def done_file(contact_file: Path, job: PoolJob) -> Path:
     return contact_file.with_name(f"done-{job.id}")
 
 
-def _record(recorder: Callable[[submit.Keep], None], job: PoolJob, member: str) -> None:
+def leaving_file(contact_file: Path) -> Path:
+    """It says that the cluster's home has had SIGTERM, so that a kill of its recorders may follow."""
+    return contact_file.with_name("leaving")
+
+
+def _record(recorder: Callable[[submit.Keep], None], contact_file: Path, job: PoolJob, member: str) -> None:
     """On `HAND_OVER` the recorder frees its directory at once, and the cluster waits for the next one."""
     assert job.keep
     signal.signal(HAND_OVER, lambda *_: sys.exit())
     directory = MemberRecordings(job.keep).recording(member)
-    with (sigterm := Sigterm()).noted():
+    with (sigterm := Sigterm(partial(os.path.exists, leaving_file(contact_file)))).noted():
         recorder(submit.Keep(directory, "cancelled", job.states_bytes, job.captures_bytes, sigterm))

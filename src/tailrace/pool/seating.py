@@ -23,6 +23,17 @@ class PoolMachine(Struct, frozen=True):
     """The clusters that it is home to, which are only kept for their results in memory."""
     ended: list[str] = []
     """The clusters that it has stopped, and that the plan may still name."""
+    deserted: list[str] = []
+    """The clusters that it is home to, which have no simulation, and only wait for their silent workers."""
+    address: str = ""
+    """Where the other agents test their way to it."""
+    reaches_most: bool = False
+    is_cut_off: bool = False
+    """Whether it has long been out of touch with most machines, though it reaches the folder."""
+
+    @property
+    def takes_members(self) -> bool:
+        return not (self.is_leaving or self.is_cut_off)
 
     @property
     def group(self) -> tuple[str, str]:
@@ -57,18 +68,25 @@ class SeatingPlan(Struct, frozen=True):
 def next_plan(
     plan: SeatingPlan, machines: Sequence[PoolMachine], requests: Collection[str], new_id: Callable[[], str]
 ) -> SeatingPlan:
-    """`machines` are those that are alive, and at least one is. Seated members come before waiting ones."""
+    """`machines` are those that are alive, and at least one is. Seated members come before waiting ones.
+
+    A deserted cluster comes last, since its new workers hold nothing, and it may wait for ever.
+    """
     by_name = {machine.name: machine for machine in machines}
     ended = {cluster for machine in machines for cluster in machine.ended}
     seats = {member: seat for member, seat in plan.seats.items() if seat.cluster not in ended}
-    room = _Room(by_name, seats.values())
+    deserted_clusters = {cluster for machine in machines for cluster in machine.deserted}
+    deserted = {member: seat for member, seat in seats.items() if seat.cluster in deserted_clusters}
+    served = {member: seat for member, seat in seats.items() if member not in deserted}
+    room = _Room(by_name, served.values())
     idle_clusters = {cluster for machine in machines for cluster in machine.idle}
-    seats = {member: room.mended(seat, seat.cluster in idle_clusters) for member, seat in seats.items()}
+    seats |= {member: room.mended(seat, seat.cluster in idle_clusters) for member, seat in served.items()}
 
     waiting = dict.fromkeys([*plan.queue, *sorted(requests)])
     queue = [member for member in waiting if member in requests and member not in seats]
     while queue and (workers := room.for_newcomer()):
         seats[queue.pop(0)] = MemberSeat(new_id(), workers[0], workers)
+    seats |= {member: room.for_deserted(seat, is_wanted=bool(queue)) for member, seat in deserted.items()}
 
     # Their order stands, so a cluster that is being stopped for a waiting member keeps counting for it.
     idle = [member for member in dict.fromkeys([*plan.idle, *seats]) if member in seats]
@@ -84,7 +102,8 @@ class _Room:
 
     def __init__(self, machines: Mapping[str, PoolMachine], seats: Collection[MemberSeat]) -> None:
         self._machines, self._size = machines, max(machine.workers for machine in machines.values())
-        staying = [machine for machine in machines.values() if not machine.is_leaving]
+        staying = [machine for machine in machines.values() if machine.takes_members]
+        self._staying = [machine.name for machine in staying]
         self._free = Counter({machine.name: machine.places for machine in staying})
         self._free.subtract(name for seat in seats for name in seat.workers)
         self._least_groups = min(2, self._size, len({machine.group for machine in staying}))
@@ -98,21 +117,36 @@ class _Room:
         self._free.update(workers)
         return []
 
+    def for_deserted(self, seat: MemberSeat, *, is_wanted: bool) -> MemberSeat:
+        """It keeps its home, whose scheduler needs no place, and has workers only while nobody waits."""
+        workers: list[str] = []
+        for name in () if is_wanted else seat.workers:
+            if self._free[name] > 0:
+                workers.append(name)
+                self._free[name] -= 1
+        if not is_wanted:
+            self._fill(workers)
+        home = seat.home if seat.home in self._staying else self._home_of(seat, workers)
+        return replace(seat, home=home, workers=workers)
+
     def mended(self, seat: MemberSeat, is_idle: bool) -> MemberSeat:
-        """Makes up for lost and leaving machines as far as there is room, and spreads a crowded seat.
+        """Makes up for machines that take no members as far as there is room, and spreads a crowded seat.
 
         An idle cluster would keep a leaving machine for good, so it makes do with its other workers.
         """
         alive = [name for name in seat.workers if name in self._machines]
-        workers = [name for name in alive if not self._machines[name].is_leaving]
+        workers = [name for name in alive if self._machines[name].takes_members]
         if len(workers) == self._size and self._groups(workers) < self._least_groups:
             self._free[workers.pop()] += 1  # It goes back there if no other group has room.
         self._fill(workers)
         if not (is_idle and workers):
-            leaving = [name for name in alive if self._machines[name].is_leaving]
+            leaving = [name for name in alive if not self._machines[name].takes_members]
             workers += leaving[: max(0, self._size - len(workers))]
-        home = seat.home if seat.home in workers else next(iter([*workers, *self._machines]))
-        return replace(seat, home=home, workers=workers)
+        return replace(seat, home=self._home_of(seat, workers), workers=workers)
+
+    def _home_of(self, seat: MemberSeat, workers: list[str]) -> str:
+        choices = workers or self._staying or [*self._machines]
+        return seat.home if seat.home in choices else choices[0]
 
     def _fill(self, workers: list[str]) -> None:
         while len(workers) < self._size and (free := +self._free):

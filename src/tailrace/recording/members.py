@@ -13,6 +13,7 @@ from tailrace import storage
 from tailrace.bridge.pool_member import Description, Parameters
 from tailrace.client import tables
 from tailrace.client.columns import EXACT_IN_FLOATS, exceeds_floats
+from tailrace.protocol.control.endings import NO_REASON, EndReason
 from tailrace.protocol.state import legs
 from tailrace.recording import manifest, stores
 
@@ -33,6 +34,8 @@ class RecordedMember(Description, frozen=True):
 
     runs: dict[str, Parameters] = {}
     """The parameters of each whole run, in the order of the runs."""
+    ending: EndReason = NO_REASON
+    """Why the last of them counts as aborted, if it does."""
 
     def in_run(self, run: str) -> Description:
         return Description(self.name, self.runs.get(legs.whole_run(run), self.parameters))
@@ -54,13 +57,15 @@ class MemberRecordings:
     def recording(self, member: str) -> Path:
         return self.directory / storage.file_name(member)
 
-    def describe(self, member: Description, run: str) -> None:
-        """Notes the parameters of one whole run. The directory may have been moved away since the submit."""
+    def describe(self, member: Description, run: str, ending: EndReason = NO_REASON) -> None:
+        """Notes the latest whole run. The directory may have been moved away since the submit."""
         self.make()
         path = self.directory / DESCRIPTIONS / f"{storage.file_name(member.name)}.json"
         known = _read(path) if storage.exists(path) else RecordedMember(member.name, member.parameters)
         runs = known.runs | {run: member.parameters}
-        storage.write_whole(path, msgspec.json.encode(RecordedMember(known.name, known.parameters, runs)))
+        storage.write_whole(
+            path, msgspec.json.encode(RecordedMember(known.name, known.parameters, runs, ending))
+        )
 
     def members(self) -> list[RecordedMember]:
         """The members that have a recording, sorted by name."""

@@ -1,7 +1,7 @@
 """What a recorder does about SIGTERM, which is a batch system's warning that a kill will follow.
 
 Nobody knows when the kill will come, so from the signal on the recorder saves whenever a state has moved.
-It does the same while all workers retire, even if it has had no signal itself.
+It does the same while all workers retire, or after a signal to its pool's agent, even if it has had none.
 
 A recorder that has had the signal leaves once no further step can be accepted, and all accepted ones are on
 disk. No further step can be accepted while no run is open, or while all workers retire.
@@ -32,10 +32,12 @@ class Termination:
         self.growing: dict[int, list[Event]] = {}
         """By pipeline: the captures that wait for steps while all workers retire."""
         self._sigterm, self._was_requested_before_look = sigterm, False
+        self._is_parent_leaving = False
 
     def begin_look(self) -> None:
         """Only a look at the cluster that began after the signal shows all that was committed before it."""
         self._was_requested_before_look = self._sigterm.has_come
+        self._is_parent_leaving = self._sigterm.has_come_to_parent()
 
     def follow(self, pipelines: Iterable[Pipeline], progress: RunProgress) -> None:
         """Moves the goals. Once settled, that for the rows stands, since those of skipped steps never end."""
@@ -45,7 +47,7 @@ class Termination:
         headways = [(pipeline, progress.of(pipeline)) for pipeline in pipelines]
         drained = {own.id for own, headway in headways if is_closing and not headway.has_open_steps}
         was_settled, self.is_settled = self.is_settled, is_closing and len(drained) == len(headways)
-        self.is_urgent = is_requested or progress.is_retiring
+        self.is_urgent = is_requested or progress.is_retiring or self._is_parent_leaving
         self.growing = {
             own.id: events
             for own, (_, end, watermark, *_) in (headways if progress.is_retiring else ())

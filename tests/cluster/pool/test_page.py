@@ -124,7 +124,6 @@ def test_a_row_says_what_its_page_says_and_a_silent_cluster_holds_up_no_other(mo
                 )
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="bug 8856")
 def test_a_recorded_scan_tells_a_killed_member_from_one_that_has_finished(tmp_path):
     script = "import os, sys; from tests.cluster.batch_jobs import bridge_at, put;"
     script += "put(bridge_at(sys.argv[1], 0, simulation='killed'), range(2)); os._exit(0)"

@@ -2,27 +2,34 @@
 
 import os
 import shutil
+import signal
+import socket
 import stat
 import subprocess
 import sys
 import time
-from contextlib import ExitStack, contextmanager
+from contextlib import ExitStack, closing, contextmanager
 from pathlib import Path
+from subprocess import PIPE
+from unittest import mock
 
 import numpy as np
 import pytest
 from msgspec.structs import replace
 
 import tailrace
+from tailrace.campaign import files
 from tailrace.net import contact
+from tailrace.pool import roles
 from tailrace.pool.folder import PoolFolder
-from tailrace.pool.seating import MemberSeat, SeatingPlan
+from tailrace.pool.hosting import Home
+from tailrace.pool.seating import MemberSeat, PoolMachine, SeatingPlan
 from tailrace.recording.members import MemberRecordings
 from tests.cluster.batch_jobs import RECIPE, bridge_at, put
 from tests.cluster.commands import Command, run
 from tests.cluster.pool.test_pool import await_end, latest, simulate, states, sums, totals
 from tests.promises.harness.processes import paused
-from tests.system import PATIENCE_S, eventually
+from tests.system import PATIENCE_S, ROOT, eventually
 
 
 @pytest.fixture
@@ -358,3 +365,95 @@ def test_a_cancelled_job_gets_the_parameters_that_a_lost_home_had_yet_to_record(
                 pool.cancel("flux")
         await_end(pool, "a")
     assert "a" in [member.name for member in MemberRecordings(tmp_path / "kept").members()]
+
+
+def test_a_signal_to_the_agent_alone_has_every_step_saved_while_the_member_goes_on(tmp_path):
+    def saved_steps():
+        return [state.state_version for state in files.read_history(tmp_path / "kept/a/states").snapshots]
+
+    with agent(tmp_path / "scan", "m1") as m1, tailrace.Pool(tmp_path / "scan") as pool:
+        pool.submit(totals, "flux", keep=tmp_path / "kept")
+        with bridge_at(pool.address, 0, simulation="a") as bridge:
+            put(bridge, range(4))
+            eventually(lambda: 3 in saved_steps())
+            m1.process.terminate()
+            for step in range(4, 7):  # None is a checkpoint.
+                assert bridge.wait_for_analysis(60)
+                assert bridge.put({"u": np.full(2, float(step))}).wait(60) == "accepted"
+                eventually(lambda step=step: step in saved_steps())
+        assert m1.wait() == 0
+    assert recorded(tmp_path / "kept") == sums(7)
+
+
+def test_a_home_that_was_paused_amid_a_cancel_leaves_the_jobs_successor_alone(pool, tmp_path):
+    pool.submit(totals, "flux", keep=tmp_path)
+    folder, processes = PoolFolder(pool.address), mock.Mock(running=set)
+    with bridge_at(pool.address, 0, simulation="a") as bridge:
+        put(bridge, range(2))
+        client, seat = pool.client("a"), folder.plan().seats["a"]
+        cluster, old = folder.clusters / seat.cluster, client.job("flux")
+        with closing(Home(folder, "a", cluster, processes, "127.0.0.1", None)) as paused_home:
+            pool.cancel("flux")
+            jobs = folder.jobs()
+            pool.submit(totals, "flux", keep=tmp_path)
+            eventually(lambda: client.job("flux").id != old.id and client.job("flux").analyses)
+            paused_home.turn(seat, jobs, False)
+        assert "cancel flux" not in [call.args[0] for call in processes.start.call_args_list]
+        roles.cancel_job(cluster / "contact.json", jobs["flux"], "a", old.id)
+        assert client.job("flux").present_listing().is_active
+
+
+def test_a_running_member_returns_to_a_pool_that_was_stopped_and_started_again(tmp_path):
+    with tailrace.Pool(folder := tmp_path / "scan") as pool, agent(folder, "m1") as first:
+        pool.submit(latest, "flux")
+        with bridge_at(pool.address, 0, simulation="a") as bridge:
+            put(bridge, range(2))
+            pool.stop()
+            assert first.wait() == 0
+            with agent(folder, "m1"):
+                eventually(lambda: bridge.put({"u": np.zeros(2)}).wait(0.2) == "accepted")
+                assert states(pool) == {"a": "running"}
+
+
+@pytest.mark.slow
+def test_a_dead_member_with_silent_workers_holds_no_place_and_is_recorded_when_they_return(tmp_path):
+    folder, kept = tmp_path / "scan", tmp_path / "kept"
+    script = "import sys; from tests.cluster.batch_jobs import bridge_at, put;"
+    script += "put(bridge := bridge_at(sys.argv[1], 0, simulation='a'), range(3)); print(flush=True); input()"
+    with agent(folder, "m1") as m1, tailrace.Pool(folder) as pool, ExitStack() as stack:
+        pool.submit(totals, "flux", keep=kept)
+        command = [sys.executable, "-c", script, pool.address]
+        member = stack.enter_context(subprocess.Popen(command, cwd=ROOT, stdin=PIPE, stdout=PIPE))
+        member.stdout.readline()
+        eventually(lambda: not PoolFolder(folder).requests())
+        member.send_signal(signal.SIGSTOP)  # So it never learns that its cluster is lost.
+        with paused([process.pid for process in m1.family()]):
+            member.kill()
+            stack.enter_context(agent(folder, "m2"))
+            with bridge_at(pool.address, 0, simulation="b") as bridge:
+                eventually(lambda: states(pool).get("b") == "running")
+                put(bridge, range(2))
+                assert "silent workers" in pool.members()[0].remark
+        await_end(pool, "a", "b")
+    assert recorded(kept) == sums(3)
+
+
+@pytest.mark.slow
+def test_a_machine_that_does_not_reach_the_others_says_so(tmp_path):
+    folder = PoolFolder(tmp_path)
+    with (
+        agent(tmp_path, "m1") as m1,
+        socket.create_server(("127.0.0.1", 0), backlog=0) as deaf,
+        socket.create_connection(deaf.getsockname()),  # It fills the backlog, so later dials get no answer.
+    ):
+        m1.line("serving the pool")
+
+        def own_machine():
+            for name in "m2", "m3":
+                other = PoolMachine(name, "", 2, 2, address=contact.join(*deaf.getsockname()))
+                contact.write(folder.machine_file(name), replace(other, reaches_most=True))
+            return folder.machines()[0]
+
+        eventually(lambda: own_machine().is_cut_off)
+        deaf.shutdown(socket.SHUT_RDWR)
+        eventually(lambda: own_machine().takes_members)

@@ -94,3 +94,19 @@ def test_no_machine_is_overfilled_and_a_plan_comes_to_rest(seed):
         assert taken <= Counter({own.name: own.places for own in alive})
         kept = {seat.cluster for seat in before.seats.values()} - set(ended)
         assert kept <= {seat.cluster for seat in plan.seats.values()}
+
+
+def test_a_machine_that_is_cut_off_gets_no_newcomer_and_its_members_move():
+    plan = planned(SeatingPlan(), [machine(name, 4) for name in "abc"], "x")
+    plan = planned(plan, [machine("a", 4, is_cut_off=True), machine("b", 4), machine("c", 4)], "y")
+    assert (workers(plan), plan.seats["x"].home) == ({"x": ["b", "c"], "y": ["b", "c"]}, "b")
+
+
+def test_a_deserted_cluster_has_workers_only_while_nobody_waits():
+    plan = planned(SeatingPlan(), [machine("m")], "x")
+    deserted = [plan.seats["x"].cluster]
+    assert planned(plan, [machine("m", deserted=deserted)]) == plan
+    plan = planned(plan, [machine("m", deserted=deserted)], "y")
+    assert (workers(plan), plan.seats["x"].home) == ({"x": [], "y": ["m", "m"]}, "m")
+    plan = planned(plan, [machine("m", deserted=deserted, ended=[plan.seats["y"].cluster])])
+    assert workers(plan) == {"x": ["m", "m"]}

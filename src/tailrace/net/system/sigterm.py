@@ -1,7 +1,7 @@
 """SIGTERM as a warning, for a process that has work to finish before the kill that follows."""
 
 import signal
-from collections.abc import Iterator
+from collections.abc import Callable, Iterator
 from contextlib import contextmanager
 
 
@@ -10,8 +10,8 @@ class Terminated(KeyboardInterrupt):
 
 
 class Sigterm:
-    def __init__(self) -> None:
-        self.has_come = False
+    def __init__(self, has_come_to_parent: Callable[[], bool] = lambda: False) -> None:
+        self.has_come, self.has_come_to_parent = False, has_come_to_parent
         self._interrupts = False
 
     @contextmanager
