@@ -98,7 +98,7 @@ This page is generated. [The README](README.md) explains it.
 | [9401](9401-old-state-goes-on-on-a-single-block.md) | An earlier release's state behind values for each block goes on on a single block | wrong |
 | [10200](10200-slow-ranks-set-off-a-run-of-detours.md) | A slow machine of ranks sets off a run of detours | stops |
 
-## Fixed: 1402
+## Fixed: 1403
 
 | Number | Bug | Harm |
 |---|---|---|
@@ -1502,5 +1502,6 @@ This page is generated. [The README](README.md) explains it.
 | [10452](10452-a-paused-home-cancels-the-next-job.md) | A paused home cancels a job's successor | lost |
 | [10453](10453-changes-of-a-job-count-as-crashes.md) | A pool counts the changes of a job as crashes | promise |
 | [10500](10500-a-recorder-leaves-with-an-outdated-copy.md) | After SIGTERM a recorder leaves with an outdated copy of a capture | lost |
+| [10502](10502-a-refusal-for-a-missing-directory-stands.md) | A refusal for a missing directory stands when the directory is back | stops |
 | [10550](10550-ranks-wait-in-a-held-workers-lobby.md) | Ranks wait in the lobby of a worker that is held down | stops |
 | [10551](10551-a-reset-strands-a-step-behind-the-gil.md) | A reset strands a step while the solver holds the GIL | promise |

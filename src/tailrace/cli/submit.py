@@ -151,7 +151,7 @@ def _take_up(
     earlier = _jobs_of_recording(client, before, states)
     for job in list(earlier):
         if (campaign := job.present_listing()).is_active and not campaign.is_dormant:
-            _report_rename(client, campaign, states, before)
+            _report_directory(client, campaign, states, before)
         if _is_estranged(campaign := job.present_listing(), states, before, segments):
             earlier.remove(job)
             state, was_restored = _state(client, campaign.name), _was_restored(campaign, states, segments)
@@ -318,15 +318,15 @@ def _jobs_of_recording(client: Client, contents: Contents, states: Path) -> list
     return found
 
 
-def _report_rename(client: Client, campaign: Listing, states: Path, contents: Contents) -> None:
-    """Tells the cluster at once if the job's directory has moved here, since a run may be waiting for it."""
-    if (
-        contents.states == campaign.saved
-        and not files.leads_to(campaign.saved, states)
-        and _own_history(campaign) is None
-    ):
-        moved = Pin(campaign.id, paths.text_of(states), keeps=True, run=campaign.saved_run)
-        loops.call(client.directory.ask(moved, Pinned, patience_s=client.directory.timeout_s))
+def _report_directory(client: Client, campaign: Listing, states: Path, contents: Contents) -> None:
+    """Tells the cluster at once if the job's directory has moved here or come back, since a run may wait."""
+    if files.leads_to(campaign.saved, states):
+        is_news = bool(campaign.refusal)
+    else:
+        is_news = contents.states == campaign.saved and _own_history(campaign) is None
+    if is_news:
+        found = Pin(campaign.id, paths.text_of(states), keeps=True, run=campaign.saved_run)
+        loops.call(client.directory.ask(found, Pinned, patience_s=client.directory.timeout_s))
 
 
 def _is_estranged(campaign: Listing, states: Path, contents: Contents, segments: list[Segment]) -> bool:

@@ -249,17 +249,19 @@ def renamed_after_a_run(path):
 
 
 @pytest.mark.slow
-def test_a_rollback_waits_for_the_command_that_names_its_renamed_directory(path):
+@pytest.mark.parametrize("name", ["renamed", "kept"], ids=["new name", "put back"])
+def test_a_rollback_waits_for_the_command_that_names_its_renamed_directory(path, name):
     with renamed_after_a_run(path) as (client, command), ExitStack() as stack:
         with bridge_at(path, 2) as bridge:
             (job,) = eventually(
                 lambda: [n for n in client.status().jobs if n.state in ("refused", "running")]
             )
             assert "no saved states in" in job.reason
-            recorder = stack.enter_context(Command(*command))
+            directory = command[-1].rename(path.with_name(name))
+            recorder = stack.enter_context(Command(*command[:-1], directory))
             put(bridge, range(2, 4), 2)
         assert recorder.wait() == 0
-    assert tailrace.open_results(command[-1])["sum"].value.sel(step=3).values[:4].tolist() == [1, 1, 2, 2]
+    assert tailrace.open_results(directory)["sum"].value.sel(step=3).values[:4].tolist() == [1, 1, 2, 2]
 
 
 @pytest.mark.slow

@@ -224,7 +224,10 @@ class Supervisor:
         if request.saved:
             if request.keeps or not version.is_kept:
                 saved = replace(version, saved=request.saved, is_kept=request.keeps, saved_run=request.run)
-                if saved.saved != version.saved and any(span.refusal for span in saved.spans[-1:]):
+                refusal = saved.spans[-1].refusal if saved.spans else ""
+                if refusal and (
+                    saved.saved != version.saved or refusal == verdicts.NO_DIRECTORY.format(saved.saved)
+                ):
                     saved = spans.with_last(saved, is_due=self._registry.open_run is not None)
                 self._last_saves[version.name] = request.states
                 self._pins.end_save(version, set(request.states))
