@@ -2,7 +2,7 @@
 
 This page is generated. [The README](README.md) explains it.
 
-## Open: 31
+## Open: 32
 
 | Number | Bug | Harm |
 |---|---|---|
@@ -37,6 +37,7 @@ This page is generated. [The README](README.md) explains it.
 | [8957](8957-fortran-component-is-copied-whole.md) | gfortran copies a component of an array of a derived type whole | stops |
 | [9602](9602-state-may-not-share-a-factory.md) | A state is refused for the factory of its `defaultdict` | stops |
 | [10203](10203-new-workers-get-ranks-while-cold.md) | New workers get ranks before they have loaded the jobs | stops |
+| [10501](10501-a-restart-invents-a-time.md) | The engine gives a restart's first step without `time` its number | wrong |
 
 ## Partly fixed: 55
 
