@@ -23,7 +23,7 @@ The scheduler sets `RunState.is_retiring` while all of its workers want to leave
 The recorder must know whether the workers have had the signal too, while the scheduler is just being replaced. It already probes the root worker, whose answer says whether that one is leaving.
 
 A tester then found three gaps, and the rule now has these parts too. A recorder saves while all workers retire, even without a signal of its own ([6401](bugs/6401-recorder-outside-the-allocation-saves-nothing.md)).
-A capture that can get no further step is saved as it is ([6402](bugs/6402-growing-capture-is-lost-at-the-time-limit.md)). Checkpoints after the goals have settled cause no save ([6400](bugs/6400-sigterm-never-ends-a-busy-recorder.md)).
+A capture that can get no further step is saved as it is ([6402](bugs/6402-growing-capture-is-lost-at-the-time-limit.md)), under a name that says so, since new workers may still come ([10100](bugs/10100-a-capture-is-cut-short-for-good.md)). Checkpoints after the goals have settled cause no save ([6400](bugs/6400-sigterm-never-ends-a-busy-recorder.md)).
 
 ## The recorder no longer guesses
 
