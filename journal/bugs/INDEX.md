@@ -39,7 +39,7 @@ This page is generated. [The README](README.md) explains it.
 | [10203](10203-new-workers-get-ranks-while-cold.md) | New workers get ranks before they have loaded the jobs | stops |
 | [10501](10501-a-restart-invents-a-time.md) | The engine gives a restart's first step without `time` its number | wrong |
 
-## Partly fixed: 55
+## Partly fixed: 56
 
 | Number | Bug | Harm |
 |---|---|---|
@@ -97,9 +97,10 @@ This page is generated. [The README](README.md) explains it.
 | [9002](9002-a-cut-off-cluster-deposes-its-replacement.md) | A cluster that is cut off takes the lead back from its replacement | stops |
 | [9105](9105-rooms-for-particles-exceed-the-worker.md) | The third priority that reads particles is refused on any worker | stops |
 | [9401](9401-old-state-goes-on-on-a-single-block.md) | An earlier release's state behind values for each block goes on on a single block | wrong |
+| [10052](10052-the-engine-invents-a-time.md) | The engine gives a step without `time` its number, among true times | wrong |
 | [10200](10200-slow-ranks-set-off-a-run-of-detours.md) | A slow machine of ranks sets off a run of detours | stops |
 
-## Fixed: 1403
+## Fixed: 1402
 
 | Number | Bug | Harm |
 |---|---|---|
@@ -1486,7 +1487,6 @@ This page is generated. [The README](README.md) explains it.
 | [10003](10003-a-top-job-with-a-lag-skips-for-a-lower-flood.md) | A top job with a lag skips most steps because of a lower flood | promise |
 | [10050](10050-notify-calls-an-alert-on-a-spectrum-blind.md) | `--notify` calls a sound alert on a spectrum blind | untold |
 | [10051](10051-notify-is-silent-about-results-that-it-missed.md) | `--notify` is silent about results that it has missed | untold |
-| [10052](10052-the-engine-invents-a-time.md) | The engine gives a step without `time` its number, among true times | wrong |
 | [10100](10100-a-capture-is-cut-short-for-good.md) | After SIGTERM a recorder cuts captures short for good | lost |
 | [10101](10101-a-folder-is-renamed-on-a-living-cluster.md) | A folder that is renamed between two runs of one cluster loses states | lost |
 | [10102](10102-a-pool-starts-a-worker-after-sigterm.md) | At a time limit a pool starts workers after its SIGTERM | lost |
