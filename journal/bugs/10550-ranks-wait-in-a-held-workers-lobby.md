@@ -1,6 +1,6 @@
 # 10550: Ranks wait in the lobby of a worker that is held down
 
-State: fixed. Harm: stops. Found by the second tester of the limits, a model. The bug was never released.
+State: partly fixed. Harm: stops. Found by the second tester of the limits, a model. The bug was never released.
 
 ## How it showed
 
@@ -16,9 +16,12 @@ Ranks are told only of workers that have been sealed on their present link (`Mem
 
 We did not simply answer such a worker. One that still runs an old epoch would take the answer for a sign that it is up to date.
 
+What remains: running ranks keep the list that they read before the workers were lost. With the fix, a redistribution still took 3.4 to 3.8 s in four of five runs, against 0.4 s on `cb506f52` or without the pauses.
+
 ## Test
 
 `test_ranks_are_not_sent_to_the_lobby_of_a_worker_that_waits_for_its_epoch` in `tests/simulated/recovery/test_batches.py`.
+For what remains, `tests/known/cases/redistribution_waits_in_a_mute_lobby.py` is expected to fail.
 
 ## Cost
 

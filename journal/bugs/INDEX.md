@@ -2,7 +2,7 @@
 
 This page is generated. [The README](README.md) explains it.
 
-## Open: 32
+## Open: 33
 
 | Number | Bug | Harm |
 |---|---|---|
@@ -38,8 +38,9 @@ This page is generated. [The README](README.md) explains it.
 | [9602](9602-state-may-not-share-a-factory.md) | A state is refused for the factory of its `defaultdict` | stops |
 | [10203](10203-new-workers-get-ranks-while-cold.md) | New workers get ranks before they have loaded the jobs | stops |
 | [10501](10501-a-restart-invents-a-time.md) | The engine gives a restart's first step without `time` its number | wrong |
+| [10552](10552-a-rank-that-holds-the-gil-notices-a-cut-late.md) | A rank whose solver holds the GIL notices a cut late | stops |
 
-## Partly fixed: 56
+## Partly fixed: 57
 
 | Number | Bug | Harm |
 |---|---|---|
@@ -99,8 +100,9 @@ This page is generated. [The README](README.md) explains it.
 | [9401](9401-old-state-goes-on-on-a-single-block.md) | An earlier release's state behind values for each block goes on on a single block | wrong |
 | [10052](10052-the-engine-invents-a-time.md) | The engine gives a step without `time` its number, among true times | wrong |
 | [10200](10200-slow-ranks-set-off-a-run-of-detours.md) | A slow machine of ranks sets off a run of detours | stops |
+| [10550](10550-ranks-wait-in-a-held-workers-lobby.md) | Ranks wait in the lobby of a worker that is held down | stops |
 
-## Fixed: 1402
+## Fixed: 1401
 
 | Number | Bug | Harm |
 |---|---|---|
@@ -1504,5 +1506,4 @@ This page is generated. [The README](README.md) explains it.
 | [10453](10453-changes-of-a-job-count-as-crashes.md) | A pool counts the changes of a job as crashes | promise |
 | [10500](10500-a-recorder-leaves-with-an-outdated-copy.md) | After SIGTERM a recorder leaves with an outdated copy of a capture | lost |
 | [10502](10502-a-refusal-for-a-missing-directory-stands.md) | A refusal for a missing directory stands when the directory is back | stops |
-| [10550](10550-ranks-wait-in-a-held-workers-lobby.md) | Ranks wait in the lobby of a worker that is held down | stops |
 | [10551](10551-a-reset-strands-a-step-behind-the-gil.md) | A reset strands a step while the solver holds the GIL | promise |
