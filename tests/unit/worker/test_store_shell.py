@@ -36,6 +36,23 @@ def test_a_worker_prepares_for_the_pieces_of_a_job_that_it_has_downloaded_from_a
     asyncio.run(finish_download()).prepare.assert_called_once_with([16, 16], 1, mock.ANY)
 
 
+def test_workers_that_started_at_any_time_wake_their_ranks_at_the_same_moments():
+    def moments_of_heartbeats(now, lateness_s):
+        store, moments = DrivenStore(), []
+        shell = mock.MagicMock(machine=store.machine)
+        with mock.patch.object(process.time, "time", lambda: now):
+            while (now := now + process._StoreShell.tick_delay_s(shell) + lateness_s) < 1002.15:
+                process._StoreShell.set_phase(shell)
+                store.machine.tick({store.links["rank0"], store.links["bulk0"]})
+                store.flush()
+                if store.take("rank0", m.Beat) and now > 1000.5:
+                    moments.append(round(now - lateness_s, 3))
+        return moments
+
+    for started_at, lateness_s in (1000.0, 0.0), (1000.17, 0.001), (1000.23, 0.03):
+        assert moments_of_heartbeats(started_at, lateness_s) == [1000.7, 1001.1, 1001.5, 1001.9]
+
+
 def test_workers_whose_clocks_differ_keep_the_same_lulls_before_their_first_heartbeat():
     async def clock_of_a_new_worker(now):
         with mock.patch.object(scheduler_shell.time, "time", lambda: 1.5e6):
