@@ -17,6 +17,7 @@ A wait begins at the end of the look that first shows it, and is judged at the s
 ## Test
 
 `test_a_watcher_that_is_paused_amid_a_look_tells_of_no_trouble` in `tests/unit/client/test_notices.py`.
+[The auditor](../testers/0.9-auditor.md) added `test_a_clusters_silence_counts_from_the_first_look_that_fails` there, and `test_time_counts_against_a_run_unless_it_passes_amid_one_look` in `test_firings.py`.
 
 ## Cost
 

@@ -16,4 +16,4 @@ The pause is kept for each submit, and apart for the recording of what a cancell
 
 ## Test
 
-`tests/unit/pool/test_processes.py`.
+`tests/unit/pool/test_processes.py`. [The auditor](../testers/0.9-auditor.md) saw both of its tests fail without their rules.

@@ -1,6 +1,6 @@
 # 7461: A starved machine is excused during the repair that its own return begins
 
-State: fixed. Harm: stops. Found by the tester of links, a model. It came with the excuses, after 0.7.0, and is what is left of [7160](7160-one-late-worker-holds-up-calm-ones.md).
+State: partly fixed. Harm: stops. Found by the tester of links, a model. It came with the excuses, after 0.7.0, and is what is left of [7160](7160-one-late-worker-holds-up-calm-ones.md).
 
 ## How it showed
 
@@ -33,14 +33,16 @@ That alone was not enough on real processes, where the latest alert took 5, 13, 
 The other was that a starved worker which answered the seal served on, although its own silence or its neighbour's had ended the epoch. Such a seal now benches every worker of that machine that is much later than the others.
 
 In three more runs on a busy machine the latest alert took 6, 9 and 14 s, where one run before these changes took 17 s. The lower analyses took 6, 16 and 35 s.
-In the last two the machine was slow without being silent, so it was left to the balance, which waits for two steps and 8 s and for that worker's own timings. That wait is unchanged.
+In the last two the machine was slow without being silent, so it was left to the balance, which waits for two steps and 8 s and for that worker's own timings. That wait is unchanged, and is what stays open.
 
 ## Test
 
 Three tests in `test_pulses.py` have a worker fall behind in a repair: as it returns, as it joins, and after another worker's crash. `test_a_repair_waits_for_the_busy_worker_that_has_the_only_copies` has the exception.
 It replaces a test in which the repair waited for any busy worker, which was this bug.
 `test_the_late_workers_of_a_machine_lose_their_work_with_the_first_that_is_silent` has the second rule.
+What stays open has no expected failure. Work costs no time in the simulator, and on real processes a test would have to time speed on a starved core.
 
 ## Cost
 
 A newcomer that is silent for about 3 s while the others are calm now loses its work, and is tried again. At full width that befell one of eight new machines, which had 40% of its time stolen.
+A single turn of 1.6 s can cost a worker its work if it begins as another crashes ([7531](7531-a-lone-busy-worker-that-keeps-up-loses-its-work.md)).

@@ -28,8 +28,14 @@ Sending them [by the clock](../heartbeats-by-the-clock.patch) cured the case wit
 Work costs no time in the simulator, so its late worker keeps up where a real one with so few turns would not.
 
 The test of 7160 demands the eviction with turns of 1.9 s, which delay every alert by that much. The guarantees already allow it, for a worker that is "much later than the other workers".
-We think that these cases are wrong, and that the move is right. The bug stays open until somebody else agrees.
+[A tester](../testers/0.9-second-limits.md) and [the auditor](../testers/0.9-auditor.md) agree that this move is right, so those two expected failures are gone.
+
+**Two cases stay open.** With turns of 0.3 s the worker is never away for as long as any timeout, and only its own slow ticks make it seem silent.
+
+The other came with the fix of [7461](7461-a-starved-machine-is-excused-as-it-returns.md). A single turn of 2.4 s moves no work among calm workers. If it begins just as another worker crashes, it does.
+In the simulator, with eight workers, such a turn cost five of the seven survivors their work, each tried alone. A turn of 1.6 s did so for two. None lost its work if the turn began 0.3 s later.
+On `cb506f52`, the three that were tried kept theirs through turns of up to 3 s. We guess that the worker misses the seal, and tried no fix.
 
 ## Test
 
-Three cases of `test_a_worker_that_alone_is_busy_keeps_its_work_while_it_keeps_up`, in `tests/simulated/recovery/test_pulses.py`, are expected to fail.
+`test_a_worker_that_alone_is_busy_keeps_its_work_while_it_keeps_up` and `test_nor_does_one_that_begins_as_another_worker_crashes`, in `tests/simulated/recovery/test_pulses.py`, each have a case that is expected to fail.

@@ -19,6 +19,7 @@ No rule saves more than the disk takes before the kill, since the workers have t
 ## Test
 
 `test_a_growing_capture_is_on_disk_while_steps_are_open_and_the_recorder_has_no_signal` in `tests/cluster/campaign/test_sigterm.py`.
+The rest has no expected failure, since no program could pass one: a kill can always come before a write ends.
 
 ## Cost
 

@@ -15,7 +15,7 @@ After a cluster's replacement no rank [handed in](../testers/promises-0.8.md) th
 Tiles of particles are handed in like those of elements: if the new readers ask for the same columns and filters, and `put` had copied them all. The new run takes over the memory that they lie in.
 
 Ranks that close first do not wait for a job that may never come, and `test_ranks_that_close_meanwhile_do_not_wait` demands that. Ranks that have redistributed join the new cluster with their new blocks, so no job there can read the old ones.
-In both cases the steps were never `accepted`, and `close` lists them as undelivered. Nothing was tried for those two, and they have no expected failure.
+In both cases the steps were never `accepted`, and `close` lists them as undelivered. Nothing was tried for those two, and they have no expected failure: the first would contradict that test, and in the second no job could use the steps.
 
 ## Test
 

@@ -1,6 +1,6 @@
 # 8032: A worker that was busy and then pauses for 3 s loses its work
 
-State: open. Harm: promise. Found by [a reviewer of the changed tests](../testers/changed-tests-after-2a8158aa.md), a model.
+State: intended. Harm: promise. Found by [a reviewer of the changed tests](../testers/changed-tests-after-2a8158aa.md), a model.
 
 ## How it showed
 
@@ -14,7 +14,7 @@ Since [the excuses](../excuses.md), a worker is spared only while it says that i
 
 None was tried. The manual also promises that a paused worker is replaced after 0.4 s, and both cannot hold.
 No sentence of the manual promises the longer wait. [Timeouts that follow mistakes](../patience.md) would not bring it back either, since a stopped pulse moves work under them too.
-We think that this is intended. The bug stays open until somebody else agrees.
+Two models that wrote none of this, [a tester](../testers/0.9-second-limits.md) and [the auditor](../testers/0.9-auditor.md), agree that it is intended. A pause is a fault, and the guarantees have the others take over. Nothing was changed.
 
 ## Test
 

@@ -20,4 +20,4 @@ The constant is read through `load_chunk`, as its cells are.
 
 ## Cost
 
-None that was measured. Every type of number is read now. A record that openPMD itself cannot load, such as a constant that was edited into text, still makes `replay` refuse the whole series. That part has no test.
+None that was measured. Every type of number is read now. A record that openPMD itself cannot load, such as a constant that was edited into text, still makes `replay` refuse the whole series. That part has no test, since only a file that was edited by hand has shown it.

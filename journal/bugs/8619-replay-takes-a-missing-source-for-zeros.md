@@ -27,7 +27,7 @@ Each source file is opened once more, and so is a netCDF file for each variable 
 
 ## What stays open
 
-These were found by reading, and have no test.
+These were found by reading. The second has an expected failure, `test_a_virtual_dataset_needs_its_sources_although_xarray_has_loaded_and_renamed_it`, and the others have no test.
 
 - Nothing is checked if h5py is not installed, since netCDF4 does not say whether a variable is virtual.
 - Nor is an array that xarray has loaded or computed, and that has since been renamed or lies in a group. It no longer knows its name in the file.

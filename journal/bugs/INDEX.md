@@ -2,7 +2,7 @@
 
 This page is generated. [The README](README.md) explains it.
 
-## Open: 33
+## Open: 32
 
 | Number | Bug | Harm |
 |---|---|---|
@@ -27,7 +27,6 @@ This page is generated. [The README](README.md) explains it.
 | [8025](8025-late-recipe-may-skip-after-a-cut.md) | A late recipe of the top priority may still skip accepted steps after a cut | promise |
 | [8026](8026-job-found-during-a-takeover-is-called-gone.md) | A job that is found by its name as the scheduler changes is called gone | stops |
 | [8030](8030-calm-workers-wait-for-a-starved-majority.md) | If most workers are starved, the calm ones wait for them | stops |
-| [8032](8032-lately-busy-worker-loses-its-work-in-a-pause.md) | A worker that was busy and then pauses for 3 s loses its work | promise |
 | [8034](8034-slow-summaries-delay-elements.md) | A slow reader of summaries delays other jobs' elements | promise |
 | [8039](8039-long-analysis-delays-its-engine.md) | A long built-in analysis delays its neighbours for its first two steps | promise |
 | [8041](8041-lower-job-holds-every-thread.md) | Under a limit on threads, a lower job can keep a higher one's executor from loading | stops |
@@ -40,7 +39,7 @@ This page is generated. [The README](README.md) explains it.
 | [10501](10501-a-restart-invents-a-time.md) | The engine gives a restart's first step without `time` its number | wrong |
 | [10552](10552-a-rank-that-holds-the-gil-notices-a-cut-late.md) | A rank whose solver holds the GIL notices a cut late | stops |
 
-## Partly fixed: 57
+## Partly fixed: 59
 
 | Number | Bug | Harm |
 |---|---|---|
@@ -71,6 +70,8 @@ This page is generated. [The README](README.md) explains it.
 | [6021](6021-many-small-jobs-delay-an-alert.md) | A hundred small jobs delay an alert | stops |
 | [6026](6026-redistributions-grow-slower.md) | Redistributions grow slower with many recorded analyses | promise |
 | [6321](6321-simulations-inherit-one-launch.md) | Simulations that inherit one launcher's id are spliced | wrong |
+| [7461](7461-a-starved-machine-is-excused-as-it-returns.md) | A starved machine is excused during the repair that its own return begins | stops |
+| [7481](7481-window-never-fills-on-a-slow-link.md) | A window or a spectrum never fills on a link that is too slow | promise |
 | [8002](8002-early-signal-to-the-recorder.md) | A recorder that gets SIGTERM before the workers leaves too early | lost |
 | [8003](8003-time-limit-loses-a-backlog.md) | At a time limit a backlog or a growing capture is lost | lost |
 | [8005](8005-ranks-with-particles-hand-in-no-step.md) | Ranks that declare particles hand a new cluster no held step | promise |
@@ -102,7 +103,7 @@ This page is generated. [The README](README.md) explains it.
 | [10200](10200-slow-ranks-set-off-a-run-of-detours.md) | A slow machine of ranks sets off a run of detours | stops |
 | [10550](10550-ranks-wait-in-a-held-workers-lobby.md) | Ranks wait in the lobby of a worker that is held down | stops |
 
-## Fixed: 1401
+## Fixed: 1400
 
 | Number | Bug | Harm |
 |---|---|---|
@@ -1319,9 +1320,7 @@ This page is generated. [The README](README.md) explains it.
 | [7411](7411-a-sum-of-a-transposed-view-overruns-put.md) | A rank's sum of a transposed view overruns `put` | promise |
 | [7412](7412-the-generator-gives-up-on-an-unconfirmed-submit.md) | The generator's analysts give up on a submit that a lost scheduler had listed | promise |
 | [7450](7450-plan-passes-static-arrays-that-the-bridge-refuses.md) | `plan` passes static arrays that the bridge refuses | stops |
-| [7461](7461-a-starved-machine-is-excused-as-it-returns.md) | A starved machine is excused during the repair that its own return begins | stops |
 | [7480](7480-lower-job-turns-sums-into-elements.md) | A lower job turns a higher one's sums into elements, and costs it steps | promise |
-| [7481](7481-window-never-fills-on-a-slow-link.md) | A window or a spectrum never fills on a link that is too slow | promise |
 | [7500](7500-a-thinned-alert-delays-elements.md) | An alert that reads every n-th step delays the other analyses | speed |
 | [7501](7501-lower-summaries-delay-a-higher-job.md) | A slow lower job that reads only summaries delays a higher job | promise |
 | [7530](7530-a-later-piece-overtakes-an-earlier-step.md) | A later step's piece overtakes the last piece of an earlier step | slow |
@@ -1504,6 +1503,13 @@ This page is generated. [The README](README.md) explains it.
 | [10451](10451-sigterm-to-the-agents-alone-saves-nothing.md) | SIGTERM to a pool's agents alone saves nothing | lost |
 | [10452](10452-a-paused-home-cancels-the-next-job.md) | A paused home cancels a job's successor | lost |
 | [10453](10453-changes-of-a-job-count-as-crashes.md) | A pool counts the changes of a job as crashes | promise |
+| [10454](10454-plan-with-keep-crashes.md) | `tailrace plan --keep` crashes | stops |
 | [10500](10500-a-recorder-leaves-with-an-outdated-copy.md) | After SIGTERM a recorder leaves with an outdated copy of a capture | lost |
 | [10502](10502-a-refusal-for-a-missing-directory-stands.md) | A refusal for a missing directory stands when the directory is back | stops |
 | [10551](10551-a-reset-strands-a-step-behind-the-gil.md) | A reset strands a step while the solver holds the GIL | promise |
+
+## Intended: 1
+
+| Number | Bug | Harm |
+|---|---|---|
+| [8032](8032-lately-busy-worker-loses-its-work-in-a-pause.md) | A worker that was busy and then pauses for 3 s loses its work | promise |

@@ -35,5 +35,6 @@ State: fixed. Harm: lost. Found by the record tester.
 ## What did not work
 ```
 
-The state is `fixed`, `partly fixed` or `open`. A bug that still shows is not fixed, even if the manual admits it or no fix seems possible.
+A bug's state is `fixed`, `partly fixed` or `open`. A bug that still shows is not fixed, even if the manual admits it or no fix seems possible.
 Such a bug has a test that is expected to fail, or its entry says why it has none.
+A report is `intended` if the behaviour keeps every promise, and somebody other than its author has agreed that it is right.

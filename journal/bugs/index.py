@@ -6,7 +6,7 @@ from pathlib import Path
 FOLDER = Path(__file__).parent
 ENTRY = re.compile(r"# (\d+)\w*: (.+?)\n.*?^State: ([^.]+)\.(?: Harm: (\w+))?", re.DOTALL | re.MULTILINE)
 
-rows = {"open": [], "partly fixed": [], "fixed": []}
+rows = {"open": [], "partly fixed": [], "fixed": [], "intended": []}
 for path in FOLDER.glob("[0-9]*.md"):
     number, title, state, harm = ENTRY.match(path.read_text()).groups()
     if state not in rows:

@@ -85,7 +85,10 @@ def test_static_arrays_are_granted_at_the_priority_of_their_job():
     assert {store.view.priority_of(key) for key in store._replicas.items if key.step < 0} == {5}
 
 
-@pytest.mark.parametrize(("slots", "slowness"), [(8, 5), (4, 1.5)])
+NEVER_FILLS = pytest.mark.xfail(strict=True, raises=AssertionError, reason="bug 7481")
+
+
+@pytest.mark.parametrize(("slots", "slowness"), [(8, 5), (4, 1.5), pytest.param(4, 5, marks=NEVER_FILLS)])
 def test_a_window_fills_again_and_again_on_links_that_are_too_slow_for_it(slots, slowness):
     story = Story(analysis="recent", period_s=PERIOD_S, buffer_bytes=slots * PIECE_BYTES + 1000)
     SharedLinks(story.world, SIZE * PIECE_BYTES / 2 / slowness / PERIOD_S)

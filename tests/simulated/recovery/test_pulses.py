@@ -257,10 +257,7 @@ def test_busy_workers_keep_their_work_and_their_ranks_however_late_their_heartbe
 NEEDLESS_MOVE = pytest.mark.xfail(strict=True, raises=AssertionError, reason="bug 7531")
 
 
-@pytest.mark.parametrize(
-    ("busy", "turn_s"),
-    [(1, 0.3), *(pytest.param(*case, marks=NEEDLESS_MOVE) for case in [(0, 0.3), (0, 1.9), (1, 1.9)])],
-)
+@pytest.mark.parametrize(("busy", "turn_s"), [(1, 0.3), pytest.param(0, 0.3, marks=NEEDLESS_MOVE)])
 def test_a_worker_that_alone_is_busy_keeps_its_work_while_it_keeps_up(busy, turn_s):
     story = settled_story(workers=3, machines=3)
     epoch, workers = story.scheduler.placement.epoch, story.cluster.workers
@@ -277,6 +274,17 @@ def test_one_long_turn_among_calm_workers_moves_no_work():
     epoch = story.scheduler.placement.epoch
     keep_busy(story, story.cluster.workers[:1], 2.4, 2.5)
     assert stays_in_its_epoch(story, 5) and story.scheduler.placement.epoch == epoch
+
+
+@pytest.mark.parametrize("turn_s", [1.2, pytest.param(2.4, marks=NEEDLESS_MOVE)])
+def test_nor_does_one_that_begins_as_another_worker_crashes(turn_s):
+    story = settled_story()
+    lost, busy, *_ = story.cluster.workers
+    story.world.kill(lost)
+    keep_busy(story, [busy], turn_s, turn_s)
+    assert goes_on_without(story, [lost], 1)
+    assert story.scheduler.membership.evictions == 0
+    assert story.finish() == []
 
 
 @pytest.mark.parametrize("turn_s", [3, 9])

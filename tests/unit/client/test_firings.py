@@ -3,16 +3,21 @@
 import errno
 import json
 import subprocess
+from contextlib import nullcontext
+from unittest import mock
 
 import pytest
 
+from tailrace import ClusterError
 from tailrace.analyses.values import Alert
 from tailrace.cli.notify import notices
+from tailrace.cli.notify import notifier as notifying
 from tailrace.cli.notify.notifier import Notifier, Notify, WatchedMember
 from tailrace.cli.on_alert import AlertCommand, Firings
 from tailrace.client import Result
 from tailrace.protocol.control.status import RunStatus
 from tests.system import eventually
+from tests.unit.client.test_notices import status
 
 
 def result(step, is_fired, run="a"):
@@ -88,3 +93,24 @@ def test_a_cluster_that_its_pool_has_ended_is_not_lost(monkeypatch, tmp_path, st
     with Notifier(notify, str(tmp_path / "no-cluster.json"), "job", member):
         pass
     assert [json.loads(line)["event"] for line in (tmp_path / "told").read_text().splitlines()] == [told]
+
+
+@pytest.mark.parametrize("answer", [status(step=1), ClusterError("no answer")], ids=["answered", "silent"])
+@pytest.mark.parametrize("is_paused", [True, False])
+def test_time_counts_against_a_run_unless_it_passes_amid_one_look(monkeypatch, answer, is_paused):
+    clock, client, told = mock.Mock(return_value=0), mock.MagicMock(), []
+    monkeypatch.setattr(notifying, "time", mock.Mock(monotonic=clock))
+    monkeypatch.setattr(notifying, "Client", lambda *_: nullcontext(client))
+    notifier = Notifier(Notify("true", 600), "no-cluster.json", "job")
+    monkeypatch.setattr(notifier, "_send", told.extend)
+    monkeypatch.setattr(notifier, "_endings_in", lambda _: {})
+    client.status = ask = mock.Mock(side_effect=[answer, answer])
+    notifier.look()
+
+    def ask_for_a_minute():
+        clock.return_value = 60
+        return ask()
+
+    clock.return_value, client.status = 1 if is_paused else 60, ask_for_a_minute
+    notifier.look()
+    assert len(told) == (not is_paused)

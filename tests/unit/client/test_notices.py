@@ -107,6 +107,15 @@ def test_a_watcher_that_is_paused_amid_a_look_tells_of_no_trouble(notices, was_a
     assert told(notices, math.inf) == []
 
 
+def test_a_clusters_silence_counts_from_the_first_look_that_fails(notices):
+    notices.see_status(status(), job(), {}, 0)
+    events = []
+    for now in range(60, 80):  # The watcher was paused between two looks.
+        notices.see_silence("no answer", now)
+        events += [(now, notice["event"]) for notice in notices.take(now)]
+    assert events == [(70, "cluster-lost")]
+
+
 @pytest.mark.parametrize(
     ("status_at", "stalled_at"),
     [

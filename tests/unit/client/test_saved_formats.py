@@ -459,3 +459,11 @@ def test_a_virtual_dataset_needs_its_sources_whichever_library_opens_it(opener, 
     source.unlink()
     with pytest.raises(ValueError, match="virtual dataset"):
         means()
+
+
+@pytest.mark.xfail(strict=True, raises=pytest.fail.Exception, reason="bug 8619")
+def test_a_virtual_dataset_needs_its_sources_although_xarray_has_loaded_and_renamed_it(tmp_path):
+    join_virtually(path := tmp_path / "joined.h5", tmp_path / "missing.h5")
+    renamed = xr.load_dataset(path)["u"].rename("v")
+    with pytest.raises(ValueError, match="virtual dataset"):
+        tailrace.evaluate(lambda arrays: {"mean": arrays["v"].mean(axis=1)}, {"v": renamed})

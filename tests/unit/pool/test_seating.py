@@ -110,3 +110,9 @@ def test_a_deserted_cluster_has_workers_only_while_nobody_waits():
     assert (workers(plan), plan.seats["x"].home) == ({"x": [], "y": ["m", "m"]}, "m")
     plan = planned(plan, [machine("m", deserted=deserted, ended=[plan.seats["y"].cluster])])
     assert workers(plan) == {"x": ["m", "m"]}
+
+
+def test_a_deserted_cluster_takes_none_of_the_places_that_a_waiting_member_has_too_few_of():
+    plan = planned(SeatingPlan(), [machine("m", 3)], "x")
+    plan = planned(plan, [machine("m", 3, deserted=[plan.seats["x"].cluster])], "y", "z")
+    assert (workers(plan), plan.queue) == ({"x": [], "y": ["m", "m"]}, ["z"])
