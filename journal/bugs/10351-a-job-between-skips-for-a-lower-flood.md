@@ -1,6 +1,6 @@
 # 10351: A job between the top one and a flood skips for the flood's sake
 
-State: fixed. Harm: promise. Found by a developer, a model, as a relative of the record tester's bug 10000.
+State: partly fixed. Harm: promise. Found by a developer, a model, as a relative of the record tester's bug 10000.
 
 ## How it showed
 
@@ -38,6 +38,7 @@ It also missed a step that left a part for a whole slot, which cost the top job 
 ## Test
 
 `test_a_flood_costs_neither_of_two_higher_priorities_a_step` and `test_a_slow_or_large_job_between_them_costs_the_top_one_none` in `tests/simulated/jobs/test_summaries.py`.
+[10603](10603-a-middle-job-still-skips-for-a-flood.md) is what is left, and has the case that is expected to fail.
 
 ## Cost
 

@@ -1,6 +1,6 @@
 # 8505: A pool's machine that is cut off, but reaches the folder, is given new members
 
-State: fixed. Harm: stops. Found by the tester of pools, a model.
+State: partly fixed. Harm: stops. Found by the tester of pools, a model.
 
 ## How it showed
 
@@ -18,6 +18,7 @@ A machine is cut off once it has missed half of the pool for 10 s, while another
 ## Test
 
 `test_a_machine_that_does_not_reach_the_others_says_so` in `tests/cluster/pool/test_troubles.py`, `tests/unit/pool/test_reach.py`, and `test_a_machine_that_is_cut_off_gets_no_newcomer_and_its_members_move`. The tester's case passed in network namespaces, and the running member had moved too.
+[10600](10600-a-cut-off-machine-stays-home.md) and [10601](10601-a-member-is-moved-from-the-side-that-serves-it.md) are what is left, with a case each. A pool of two machines has no test, since the fix does not apply there.
 
 ## Cost
 

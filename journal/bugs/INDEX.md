@@ -2,7 +2,7 @@
 
 This page is generated. [The README](README.md) explains it.
 
-## Open: 32
+## Open: 36
 
 | Number | Bug | Harm |
 |---|---|---|
@@ -38,8 +38,12 @@ This page is generated. [The README](README.md) explains it.
 | [10203](10203-new-workers-get-ranks-while-cold.md) | New workers get ranks before they have loaded the jobs | stops |
 | [10501](10501-a-restart-invents-a-time.md) | The engine gives a restart's first step without `time` its number | wrong |
 | [10552](10552-a-rank-that-holds-the-gil-notices-a-cut-late.md) | A rank whose solver holds the GIL notices a cut late | stops |
+| [10600](10600-a-cut-off-machine-stays-home.md) | In a full pool, a machine that is cut off stays its members' home | lost |
+| [10601](10601-a-member-is-moved-from-the-side-that-serves-it.md) | A pool moves a member away from the side of a cut that serves it | stops |
+| [10602](10602-a-pool-gives-a-worker-its-second-signal.md) | A pool gives a retiring worker its second signal | lost |
+| [10603](10603-a-middle-job-still-skips-for-a-flood.md) | A job between the top one and a flood still skips a few steps | promise |
 
-## Partly fixed: 59
+## Partly fixed: 61
 
 | Number | Bug | Harm |
 |---|---|---|
@@ -86,6 +90,7 @@ This page is generated. [The README](README.md) explains it.
 | [8303](8303-peek-takes-another-analysis-average.md) | A peek takes another analysis' average | wrong |
 | [8304](8304-wait-for-analysis-is-true-for-nobody.md) | `wait_for_analysis` is true for steps that no job gets | promise |
 | [8306](8306-transposed-lazy-operand.md) | A transposed lazy operand fails every step from a redistribution on | stops |
+| [8505](8505-cut-off-machine-is-given-members.md) | A pool's machine that is cut off, but reaches the folder, is given new members | stops |
 | [8606](8606-engine-ends-for-a-single-value.md) | A single value that is put only once ends the whole live output | stops |
 | [8609](8609-engine-units-of-one-rank.md) | An array whose `units` only rank 0 defines is not served | stops |
 | [8610](8610-engine-interleaves-two-unnamed-outputs.md) | Two IOs with one address are interleaved into one run | wrong |
@@ -101,9 +106,10 @@ This page is generated. [The README](README.md) explains it.
 | [9401](9401-old-state-goes-on-on-a-single-block.md) | An earlier release's state behind values for each block goes on on a single block | wrong |
 | [10052](10052-the-engine-invents-a-time.md) | The engine gives a step without `time` its number, among true times | wrong |
 | [10200](10200-slow-ranks-set-off-a-run-of-detours.md) | A slow machine of ranks sets off a run of detours | stops |
+| [10351](10351-a-job-between-skips-for-a-lower-flood.md) | A job between the top one and a flood skips for the flood's sake | promise |
 | [10550](10550-ranks-wait-in-a-held-workers-lobby.md) | Ranks wait in the lobby of a worker that is held down | stops |
 
-## Fixed: 1400
+## Fixed: 1398
 
 | Number | Bug | Harm |
 |---|---|---|
@@ -1383,7 +1389,6 @@ This page is generated. [The README](README.md) explains it.
 | [8502](8502-a-time-limit-kills-the-recorders-that-are-saving.md) | A time limit kills the recorders that are saving | lost |
 | [8503](8503-a-cancel-just-after-the-homes-loss-leaves-results.md) | A cancel just after the home's loss leaves results unrecorded | lost |
 | [8504](8504-member-never-returns-to-a-restarted-pool.md) | A running member never returns to a pool that is started again | stops |
-| [8505](8505-cut-off-machine-is-given-members.md) | A pool's machine that is cut off, but reaches the folder, is given new members | stops |
 | [8506](8506-a-lower-jobs-full-disk-keeps-a-safety-alert.md) | A lower job's full disk keeps a safety alert out of new members | stops |
 | [8507](8507-a-derivative-without-keep-blocks-the-queue.md) | A derivative without `keep` blocks the queue | stops |
 | [8508](8508-renaming-the-results-between-two-batches-stalls-the-pool.md) | Renaming the results between two batches stalls the pool | stops |
@@ -1496,7 +1501,6 @@ This page is generated. [The README](README.md) explains it.
 | [10250](10250-a-seal-benches-workers-for-a-second-of-silence.md) | Any seal benches the workers that have been silent for a second | stops |
 | [10251](10251-a-sound-worker-is-benched-for-a-starved-one.md) | A sound worker is benched in favour of a starved one | stops |
 | [10350](10350-a-lower-jobs-hang-takes-a-higher-ones-room.md) | A lower job's hang moves ranks to where a higher job's particles have no room | promise |
-| [10351](10351-a-job-between-skips-for-a-lower-flood.md) | A job between the top one and a flood skips for the flood's sake | promise |
 | [10400](10400-a-replacement-ousts-a-job-that-has-yet-to-start.md) | A replacement ousts a job that has yet to start in its run | promise |
 | [10401](10401-promised-sums-turn-into-elements.md) | Steps that were promised as sums are sent as elements | promise |
 | [10450](10450-a-paused-watcher-tells-of-trouble.md) | A paused watcher tells of a stall or a lost cluster | promise |
