@@ -250,7 +250,7 @@ Each bug has [an entry of its own](bugs/INDEX.md), and designs that lost lie bes
 
 | Entry | Question |
 |---|---|
-| [cost-of-fixes-0.9.md](cost-of-fixes-0.9.md) | What do the fixes after 0.8.0 cost the main job? |
+| [cost-of-fixes-0.9.md](cost-of-fixes-0.9.md) | What do the fixes after 0.8.0 cost the main job, and ten jobs under faults? |
 | [figures-of-0.8.md](figures-of-0.8.md) | The figures of 0.8.0: beside SST, at full width, and under faults |
 | [speed-goals-0.9.md](speed-goals-0.9.md) | Which of the speed goals of 0.9.0 were reached, and what stands in the way of the others? |
 | [figures-of-0.9.md](figures-of-0.9.md) | The figures of 0.9.0: beside 0.8.0, the first version and SST |
