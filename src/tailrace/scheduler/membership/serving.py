@@ -1,9 +1,8 @@
 """Who serves: a pure function of what the workers have measured, and of who holds last copies.
 
-Every worker that answers the scheduler serves, unless one of five rules benches it.
+Every worker that answers the scheduler serves, unless one of four rules benches it.
 
 `retiring`: it wants to leave, and the jobs do not need its memory, nor the second copies its place.
-`starved`: a silence on its machine has ended the epoch, and it is much later than the other workers.
 `cut off`: it and a worker that goes on do not reach each other. `Standing` says which of the two goes on.
 `on a machine that is cut off`: the cut of another there lies in their link, and no copy or job needs it.
 `flapping`: it was lost only lately, and neither the second copies nor the jobs' memory need it.
@@ -62,7 +61,6 @@ def who_is_benched(
     placement: Placement,
     ticks: int,
     *,
-    starved: Set[str] = frozenset(),
     is_memory_short: bool = False,
 ) -> dict[str, str]:
     """Returns the rule that benches each worker that does not serve. One that would leave none is skipped.
@@ -82,8 +80,6 @@ def who_is_benched(
     last_copies = [pair & serving or pair for pair in present if pair]
     if not is_memory_short:
         bench({name: "retiring" for name, worker in left.items() if worker.is_leaving})
-        needed = set[str]().union(*(pair for pair in last_copies if pair <= starved))
-        bench(dict.fromkeys(sorted(left.keys() & starved - needed), "starved"))
     if cuts := [cut for cut in cuts if cut[0] in left and cut[1] in left]:
         bench(_cut_off(left, cuts, last_copies, serving))
         if not is_memory_short and (mates := _on_cut_machines(candidates, left, cuts, serving, ticks)):

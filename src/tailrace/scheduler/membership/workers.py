@@ -5,7 +5,7 @@ both ends are known.
 """
 
 from bisect import bisect_left, insort
-from collections.abc import Callable, Collection, Iterable, Mapping, Sequence, Set
+from collections.abc import Callable, Collection, Iterable, Mapping, Sequence
 from dataclasses import dataclass, field
 from itertools import islice
 
@@ -171,18 +171,14 @@ class Membership:
                     cuts.add((name, peer))
         return cuts
 
-    def _struck_machines(self, placement: Placement, ticks: int) -> set[str]:
-        """Those at either end of a silence that has lasted for the timeout."""
+    def _borne_out_cuts(self, placement: Placement, ticks: int) -> set[Pair]:
+        """The cuts, and the shorter silences at their machines, which the same fault has probably caused."""
         machines = {member.id: member.machine for member in placement.members}
-        cuts = self.cuts(placement, ticks, TIMEOUTS.suspect) | self._overdue
-        ends = {name for cut in cuts if machines.keys() >= set(cut) - {""} for name in cut}
-        return {machines[name] for name in ends & machines.keys()}
-
-    def _borne_out_cuts(self, placement: Placement, ticks: int, struck: Set[str]) -> set[Pair]:
-        """The cuts, and the shorter silences at these machines, which the same fault has probably caused."""
-        there = {member.id for member in placement.members if member.machine in struck}
-        shorter = self.cuts(placement, ticks, TIMEOUTS.uneasy)
-        return self.cuts(placement, ticks, TIMEOUTS.suspect) | {cut for cut in shorter if there & set(cut)}
+        cuts = self.cuts(placement, ticks, TIMEOUTS.suspect)
+        among_serving = (cut for cut in cuts | self._overdue if machines.keys() >= set(cut) - {""})
+        struck = {machines[name] for cut in among_serving for name in cut if name}
+        shorter = self.cuts(placement, ticks, TIMEOUTS.uneasy) - cuts
+        return cuts | {cut for cut in shorter if any(machines[name] in struck for name in cut)}
 
     def stopped(self, placement: Placement) -> set[str]:
         """The serving workers whose pulses have stopped, and that have not answered the scheduler since.
@@ -236,13 +232,10 @@ class Membership:
         holders: Collection[Pair],
         placement: Placement,
         ticks: int,
-        starved: Set[str] = frozenset(),
     ) -> dict[str, str]:
         is_any_held = not self.outages.held(ticks).isdisjoint(among)
         is_any_cut = any(one in among and other in among for one, other in cuts)
-        if not (
-            is_any_cut or is_any_held or starved or any(worker.leaving for worker in self.workers.values())
-        ):
+        if not (is_any_cut or is_any_held or any(worker.leaving for worker in self.workers.values())):
             return {}  # No rule can apply, and thousands of workers take their time.
         candidates = {
             name: Candidate(
@@ -255,9 +248,7 @@ class Membership:
             for name, worker in self._by_id.items()
             if name in among
         }
-        return who_is_benched(
-            candidates, cuts, holders, placement, ticks, starved=starved, is_memory_short=bool(self.crowded)
-        )
+        return who_is_benched(candidates, cuts, holders, placement, ticks, is_memory_short=bool(self.crowded))
 
     def _note_damage(self, worker: Worker, ticks: int) -> None:
         for peer in filter(None, map(self.find, worker.reach.garbled)):
@@ -284,16 +275,12 @@ class Membership:
         here = {name: worker for name, worker in self._by_id.items() if worker.report}
         for worker in here.values():
             self._note_damage(worker, ticks)
-        struck, self.crowded = self._struck_machines(before, ticks), []
-        cuts = self._borne_out_cuts(before, ticks, struck) | self._cuts_at_slow_link(before)
-        struck |= {own.machine for own in before.members if own.id in self._by_id and own.id not in here}
-        starved = {
-            name for name in here.keys() & self.lateness.much_later if here[name].member.machine in struck
-        }
-        benched = self.benched(here, cuts, holders, before, ticks, starved)
+        cuts, self.crowded = self._borne_out_cuts(before, ticks), []
+        cuts |= self._cuts_at_slow_link(before)
+        benched = self.benched(here, cuts, holders, before, ticks)
         if benched and not has_room(rest := [here[name].member for name in here if name not in benched]):
             self.crowded = rest
-            benched = self.benched(here, cuts, holders, before, ticks, starved)
+            benched = self.benched(here, cuts, holders, before, ticks)
         lost: set[str] = set()
         for member in before.members:
             is_silent = member.id not in here and member.id not in self.departed
