@@ -86,6 +86,8 @@ def speeds_on_return(before: Placement, benched: Mapping[str, Reach]) -> dict[st
 
     That shows as long round trips, or as several workers that miss only some of the other machines. Probes
     pass such a link once it is idle. So the workers come back without ranks, and test it before they get any.
+    Full cores show in the same way, but on many machines, and taking ranks from those only fills the others.
+    So a link is blamed only while no other machine is slow or without ranks.
     """
     machines = {member.id: member.machine for member in before.members}
     counts = Counter(machines[name] for name in benched)
@@ -96,7 +98,7 @@ def speeds_on_return(before: Placement, benched: Mapping[str, Reach]) -> dict[st
         if reach.round_trip_ticks
         or (counts[own] > 1 and any(machines.get(n, own) != own for n in reach.heard))
     }
-    return {
-        name: NO_SPEED if name in benched and machines[name] in slow else speed
-        for name, speed in zip(machines, before.speeds, strict=False)
-    }
+    speeds = dict(zip(machines, before.speeds, strict=False))
+    idle = set(machines.values()) - {machines[name] for name, speed in speeds.items() if speed > NO_SPEED}
+    blamed = slow if len(slow | idle) == 1 else set()
+    return speeds | {name: NO_SPEED for name in benched if machines[name] in blamed}
