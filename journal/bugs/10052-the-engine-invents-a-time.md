@@ -1,6 +1,6 @@
 # 10052: The engine gives a step without `time` its number, among true times
 
-State: partly fixed. Harm: wrong. Found by the tester of clients and connectors, a model. 0.8.0 had it too.
+State: fixed. Harm: wrong. Found by the tester of clients and connectors, a model. 0.8.0 had it too.
 
 ## How it showed
 

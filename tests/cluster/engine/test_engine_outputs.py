@@ -279,3 +279,33 @@ with adios2.Stream(io, "unused", "w") as stream:
         results = published(job.latest())
     assert [result.value for result in results["rate"]] == rates
     assert results["mean"][-1].value == pytest.approx(mean)
+
+
+@pytest.mark.parametrize("has_times", [True, False], ids=["after true times", "after numbers"])
+def test_a_restarts_first_step_without_a_time_goes_on_only_from_numbers(has_times, launch, client):
+    program = f"""
+first = int(io.parameters()["FirstStep"])
+with adios2.Stream(io, "unused", "w") as stream:
+    for step in range(first, first + 6):
+        stream.begin_step()
+        stream.write("u", np.full(2, now := {0.5 if has_times else 1.0} * step), [4], [2 * rank], [2])
+        if {has_times} and step != 6:
+            stream.write("time", now)
+        stream.end_step()
+"""
+
+    def recipe(arrays):
+        u = arrays["u"][:, 0]
+        curvature = tailrace.derivative(u * u / 2, order=2)
+        return {"rate": tailrace.derivative(u), "curvature": curvature, "mean": tailrace.time_average(u)}
+
+    with submitted(client, recipe, f"restart-times-{has_times}") as job:
+        for first_step in 0, 6:
+            launch(program, 2, FirstStep=first_step).check_returncode()
+        results = published(job.latest())
+    for name in "rate", "curvature":
+        slopes = [result.value for result in results[name] if result.status == "ok"]
+        assert slopes == pytest.approx([1] * (len(slopes) if has_times else 6))
+    assert results["rate"][-1].status == "ok"
+    assert [result.since for result in results["mean"]] == ([6, *[7] * 5] if has_times else [0] * 6)
+    assert results["mean"][0].value == pytest.approx(3)

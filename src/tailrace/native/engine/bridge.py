@@ -86,6 +86,10 @@ class EngineBridge(Bridge):
         self._shortcut.is_open, self._shortcut.latest_time = False, -inf
         self._machine.reversals.add(Rise(self.position, -inf))
 
+    def begin_numbering(self) -> None:
+        """Says that the first step has no time, although the run that this one restarts from may have had."""
+        self._machine.reversals.add(Rise(self.position, -inf, is_reversal=False, is_numbering=True))
+
     def mark_irregular(self) -> None:
         """Says that the next step is the run's last, and that a restart begins with that same step."""
         self.mark_step_before()

@@ -157,6 +157,8 @@ class OutputSeries:
         """No interval may reach from a step's number to a true time."""
         if self._has_clock and step.time is None:
             step.time = nan
+        elif self._has_clock is None and step.time is None:
+            feed.bridge.begin_numbering()
         elif self._has_clock is False and step.time is not None:
             self._report("the first steps had no time, so derivatives and time averages begin again here")
             feed.bridge.begin_clock()

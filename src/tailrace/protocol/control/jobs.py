@@ -68,9 +68,13 @@ class Rise(NamedTuple):
     time: float
     is_reversal: bool = True
     """Otherwise it has the first time that these ranks were given, and they know of none before."""
+    is_numbering: bool = False
+    """Whether the steps' numbers stand in for their times from here. Only numbers go on into those."""
 
     def undercuts(self, step: int, time: float) -> bool:
         """Whether the clock has been behind that step's time since that step."""
+        if self.is_numbering and (time == step or step < 0):  # The earliest states do not say their steps.
+            return False
         return step < self.step and self.time < time
 
 
