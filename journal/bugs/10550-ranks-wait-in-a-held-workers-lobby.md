@@ -1,6 +1,6 @@
 # 10550: Ranks wait in the lobby of a worker that is held down
 
-State: partly fixed. Harm: stops. Found by the second tester of the limits, a model. The bug was never released.
+State: fixed. Harm: stops. Found by the second tester of the limits, a model. The bug was never released.
 
 ## How it showed
 
@@ -12,17 +12,13 @@ Since [workers change in batches](../batches.md), one that waits for its epoch h
 
 ## Fix
 
-Ranks are told only of workers that have been sealed on their present link (`Membership.sample_addresses`). The tester's new run then waited 0.5 s.
-
-We did not simply answer such a worker. One that still runs an old epoch would take the answer for a sign that it is up to date.
-
-What remains: running ranks keep the list that they read before the workers were lost. With the fix, a redistribution still took 3.4 to 3.8 s in four of five runs, against 0.4 s on `cb506f52` or without the pauses.
+The scheduler opens such a worker's lobby at once, with an empty `LobbyAnswers`. The worker does not count that as an answer to its own request. If it still runs an old epoch, it would otherwise think itself up to date.
+The tester's redistribution then took 0.6 s in three of three runs, and its new run as long.
 
 ## Test
 
-`test_ranks_are_not_sent_to_the_lobby_of_a_worker_that_waits_for_its_epoch` in `tests/simulated/recovery/test_batches.py`.
-For what remains, `tests/known/cases/redistribution_waits_in_a_mute_lobby.py` is expected to fail.
+`test_the_lobby_of_a_worker_that_is_held_down_works_though_the_worker_knows_itself_stale` in `tests/simulated/recovery/test_batches.py`.
 
-## Cost
+## What did not work
 
-A rank that read the addresses before the worker was lost may still try it, as it may any silent worker.
+We first left those workers out of the addresses that ranks are given. That cured new runs. But running ranks keep their old list, so a redistribution still took 3.4 to 3.8 s in four of five runs.

@@ -454,6 +454,9 @@ class Scheduler(Machine):
         if isinstance(self.phase, Sealing):
             self.phase.ask(self.membership.workers[link], self._seal_message())
         else:
+            self.send(
+                link, m.LobbyAnswers([], 0)
+            )  # Ranks may be waiting there, and must not wait for its epoch.
             self._add_to_batch(self.membership.workers[link])
 
     def _hear_lobby(self, worker: Worker, report: m.LobbyReport) -> None:

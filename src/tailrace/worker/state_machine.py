@@ -382,7 +382,9 @@ class Store(Machine):
         )
 
     def _from_scheduler(self, message: Message, payload: Payload) -> None:
-        self._scheduler_link.heard()
+        # A worker that waits for an epoch has its lobby answered, and must not think itself up to date.
+        if self._scheduler_link.is_answered or not isinstance(message, m.LobbyAnswers):
+            self._scheduler_link.heard()
         match message:
             case RunState() if self._relay:
                 self._follow(message)

@@ -3,7 +3,7 @@
 import pytest
 
 from tailrace.protocol.control.placement import NO_SPEED
-from tailrace.protocol.state_machine import TICK_S
+from tailrace.protocol.state_machine import TICK_S, Machine
 from tailrace.protocol.timeouts import TIMEOUTS
 from tailrace.protocol.wire.messages import Reach
 from tests.simulated import wide
@@ -184,13 +184,31 @@ def test_a_silence_that_a_worker_reported_before_its_return_does_not_keep_it_out
     assert world.run(10, story.cluster.is_repaired)
 
 
-def test_ranks_are_not_sent_to_the_lobby_of_a_worker_that_waits_for_its_epoch():
-    story = Story()
-    story.cluster.add_worker()
-    assert story.world.run(1, lambda: len(story.scheduler.membership.workers) == 3)
-    story.world.run(0.5)
-    assert len(story.scheduler.lobby_addresses) == 2
-    assert story.world.run(5, lambda: len(story.scheduler.lobby_addresses) == 3)
+class Visitor(Machine):
+    """Asks one lobby where a rank is to go."""
+
+    def __init__(self, address, join):
+        super().__init__()
+        self.answers = []
+        self.send(self.dial(address), join)
+
+    def receive(self, link, message, payload):
+        self.answers.append(message)
+
+    closed = watch = advance = lambda *_: None
+
+
+def test_the_lobby_of_a_worker_that_is_held_down_works_though_the_worker_knows_itself_stale():
+    story = Story(workers=3, period_s=1.0)
+    world, scheduler, sleeper = story.world, story.scheduler, story.cluster.workers[-1]
+    sleeper.paused = True
+    assert world.run(10, lambda: len(scheduler.placement.members) == 2)
+    world.resume(sleeper)
+    assert world.run(2, lambda: scheduler.membership.find(sleeper.name))
+    visitor = world.start("visitor", Visitor(sleeper.name, story.simulation.nodes[0].machine.join))
+    assert world.run(0.5, lambda: visitor.machine.answers)
+    assert len(scheduler.placement.members) == 2
+    assert sleeper.machine._scheduler_link.stale_ticks
 
 
 def test_workers_that_die_on_the_bench_share_one_epoch():

@@ -7,7 +7,6 @@ both ends are known.
 from bisect import bisect_left, insort
 from collections.abc import Callable, Collection, Iterable, Mapping, Sequence
 from dataclasses import dataclass, field
-from itertools import islice
 
 from tailrace.protocol.control.failure_groups import groups_by_id
 from tailrace.protocol.control.jobs import FOREVER
@@ -44,7 +43,7 @@ class Worker:
     answered_at: int = -FOREVER
     """The tick of its latest echo or report, or the first that its latest excuse stood for."""
     is_taken_up: bool = False
-    """Whether it has been sealed on this link. Until then it hears nothing, and its lobby is mute."""
+    """Whether it has been sealed on this link. Until then only its lobby speaks with the scheduler."""
 
 
 class Membership:
@@ -96,8 +95,7 @@ class Membership:
 
     def sample_addresses(self, most: int) -> list[str]:
         """Those of the workers with the lowest ids. Ids are random, so they lie on all machines and racks."""
-        workers = map(self._by_id.__getitem__, self._sorted_ids)
-        return [*islice((worker.member.address for worker in workers if worker.is_taken_up), most)]
+        return [self._by_id[name].member.address for name in self._sorted_ids[:most]]
 
     def note(self, worker: Worker, reach: Reach, ticks: int) -> None:
         if reach.measured_at >= worker.reach.measured_at:

@@ -28,6 +28,8 @@ class Lobby:
         self._changed: set[Link] = set()
         """The links of which the scheduler lacks the latest news."""
         self._reported_on: Link | None = None
+        self._answered_on: Link | None = None
+        """The link on which the scheduler has last spoken to the lobby."""
         self._reported_at = -1
         self._roll_call: int | None = None
         """The latest that has yet to be answered."""
@@ -69,7 +71,7 @@ class Lobby:
         self._changed.add(link)
 
     def hand_out(self, answers: m.LobbyAnswers) -> None:
-        self._roll_call = answers.roll_call
+        self._roll_call, self._answered_on = answers.roll_call, self._scheduler_link.link
         for answer, links in answers.answers:
             for link in filter(self.links.__contains__, links):
                 self._machine.send(link, answer)
@@ -79,7 +81,7 @@ class Lobby:
     def report(self) -> None:
         """Tells the scheduler what has changed: once in a tick, and whenever it has asked."""
         scheduler, ticks = self._scheduler_link, self._machine.ticks
-        if not scheduler.is_answered:
+        if scheduler.link is None or not (scheduler.is_answered or scheduler.link == self._answered_on):
             self._roll_call = None
             return
         if self._reported_on != scheduler.link:
