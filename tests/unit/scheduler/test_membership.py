@@ -102,6 +102,8 @@ def test_the_holds_of_one_machine_end_together():
     outages.add([b], {}, 10, had_worked=True)
     ticks = TIMEOUTS.hold_down
     assert (outages.held(ticks + 9), outages.held(ticks + 10)) == ({"a", "b"}, set())
+    outages.recall({"a"}, 11)
+    assert outages.held(11) == {"a", "c"}
 
 
 def test_workers_that_want_to_leave_serve_only_if_all_do():

@@ -5,7 +5,7 @@ starts the work in progress again. The waits have no upper limit, so that a step
 """
 
 from collections import Counter
-from collections.abc import Mapping, Sequence
+from collections.abc import Mapping, Sequence, Set
 from typing import NamedTuple
 
 from msgspec.structs import replace
@@ -69,6 +69,13 @@ class Outages:
             ends_at = max(outage.ends_at for _, outage in together)
             for member, outage in together:
                 self._latest[member.id] = member, outage._replace(hold_ticks=ends_at - outage.began_at)
+
+    def recall(self, returned: Set[str], ticks: int) -> None:
+        """Ends the holds of the other workers of a machine, if some of it have had to return early."""
+        for machine in {self._latest[name][0].machine for name in returned & self.held(ticks)}:
+            for member, outage in self._held_on(machine, ticks):
+                if member.id not in returned:
+                    self._latest[member.id] = member, outage._replace(began_at=ticks - outage.hold_ticks)
 
     def put_off(self, lost_ticks: Mapping[str, int], ticks: int) -> None:
         """A hold does not run in the ticks that its worker loses while it is much later than the others."""

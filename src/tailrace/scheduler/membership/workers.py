@@ -291,6 +291,7 @@ class Membership:
         # Either end may have broken a link. If one does so again and again, it becomes the less steady.
         lost = lost.union(*(link for link in self.broken if here.keys() >= set(link)))
         known = {own.id: own for own in before.members} | {n: own.member for n, own in self._by_id.items()}
+        self.outages.recall(here.keys() - benched.keys() - {own.id for own in before.members}, ticks)
         self.outages.add([known[name] for name in sorted(lost)], speeds, ticks, had_worked=has_worked)
         self.broken.clear()
         self._overdue.clear()
