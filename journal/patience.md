@@ -54,7 +54,7 @@ These ran on a busy shared machine, and vary too much to choose a design by. The
 All of these came before the batches, and most of each delay followed a return of the starved machine after 3 s.
 One log was plain, though. With the clock, that machine kept its work for 20 s while the alerts fell 26 s behind, since its turns were short. A heartbeat in the worker's own ticks also measures its speed, and so the clock was dropped.
 
-With the batches and two more rules for a seal, the first row became 6, 9 and 14 s: see [7461](bugs/7461-a-starved-machine-is-excused-as-it-returns.md).
+With the batches and two more rules for a seal, the first row became 6, 9 and 14 s: see [7461](bugs/7461-a-starved-machine-is-excused-as-it-returns.md). One of those rules is undone again.
 
 With 4,096 ranks and eight workers on four cores, neither mistakes nor sole holders evicted anybody, in one run each with the clock. Neither kept up. The ranks of 6960's story were not run again.
 

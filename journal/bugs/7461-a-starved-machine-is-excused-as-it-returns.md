@@ -30,17 +30,19 @@ A trace of the second real run showed this after a change of scheduler: a worker
 The sums now run during repairs too. Only a worker that may hold the only copy of something keeps all of its excuses, since nobody can go on without it. See [the comparison](../patience.md).
 
 That alone was not enough on real processes, where the latest alert took 5, 13, 30 and 37 s, and one run did not end. One cause was [10251](10251-a-sound-worker-is-benched-for-a-starved-one.md).
-The other was that a starved worker which answered the seal served on, although its own silence or its neighbour's had ended the epoch. Such a seal now benches every worker of that machine that is much later than the others.
+The other was that a starved worker which answered the seal served on, although its own silence or its neighbour's had ended the epoch. A second rule had such a seal bench every worker of that machine that was much later than the others.
 
-In three more runs on a busy machine the latest alert took 6, 9 and 14 s, where one run before these changes took 17 s. The lower analyses took 6, 16 and 35 s.
-In the last two the machine was slow without being silent, so it was left to the balance, which waits for two steps and 8 s and for that worker's own timings. That wait is unchanged, and is what stays open.
+With it, in three more runs on a busy machine, the latest alert took 6, 9 and 14 s, where one run before these changes took 17 s. The lower analyses took 6, 16 and 35 s.
+In the last two the machine was slow without being silent, so it was left to the balance, which waits for two steps and 8 s and for that worker's own timings. That wait is unchanged.
+
+The second rule is undone again, since on full cores it benched workers all over the cluster ([10700](10700-full-cores-crowd-the-ranks-onto-few-workers.md)). So its case stays open too. We have not rerun this story since.
 
 ## Test
 
 Three tests in `test_pulses.py` have a worker fall behind in a repair: as it returns, as it joins, and after another worker's crash. `test_a_repair_waits_for_the_busy_worker_that_has_the_only_copies` has the exception.
 It replaces a test in which the repair waited for any busy worker, which was this bug.
-`test_the_late_workers_of_a_machine_lose_their_work_with_the_first_that_is_silent` has the second rule.
-What stays open has no expected failure. Work costs no time in the simulator, and on real processes a test would have to time speed on a starved core.
+`test_the_late_workers_of_a_machine_lose_their_work_with_the_first_that_is_silent` is an expected failure.
+The wait for the balance has no expected failure. Work costs no time in the simulator, and on real processes a test would have to time speed on a starved core.
 
 ## Cost
 

@@ -42,7 +42,7 @@ This page is generated. [The README](README.md) explains it.
 | [10602](10602-a-pool-gives-a-worker-its-second-signal.md) | A pool gives a retiring worker its second signal | lost |
 | [10603](10603-a-middle-job-still-skips-for-a-flood.md) | A job between the top one and a flood still skips a few steps | promise |
 
-## Partly fixed: 59
+## Partly fixed: 60
 
 | Number | Bug | Harm |
 |---|---|---|
@@ -105,6 +105,7 @@ This page is generated. [The README](README.md) explains it.
 | [9401](9401-old-state-goes-on-on-a-single-block.md) | An earlier release's state behind values for each block goes on on a single block | wrong |
 | [10200](10200-slow-ranks-set-off-a-run-of-detours.md) | A slow machine of ranks sets off a run of detours | stops |
 | [10351](10351-a-job-between-skips-for-a-lower-flood.md) | A job between the top one and a flood skips for the flood's sake | promise |
+| [10700](10700-full-cores-crowd-the-ranks-onto-few-workers.md) | On full cores, the ranks crowd onto ever fewer workers | stops |
 
 ## Fixed: 1401
 

@@ -1,11 +1,13 @@
 """Workers that come or go together share an epoch, also on a cluster as wide as the target's."""
 
 import pytest
+from msgspec.structs import replace
 
 from tailrace.protocol.control.placement import NO_SPEED
 from tailrace.protocol.state_machine import TICK_S, Machine
 from tailrace.protocol.timeouts import TIMEOUTS
 from tailrace.protocol.wire.messages import Reach
+from tailrace.scheduler.membership.outages import speeds_on_return
 from tests.simulated import wide
 from tests.simulated.recovery.test_benching import cut_from_peers
 from tests.simulated.recovery.test_pulses import keep_busy, on_machine, settled_story
@@ -236,3 +238,19 @@ def test_a_relieved_worker_that_is_lost_returns_relieved():
     assert world.run(10, story.cluster.is_repaired)
     assert (slow.machine.view.speed, slow.machine.view.ranks) == (NO_SPEED, [])
     assert story.finish() == []
+
+
+@pytest.mark.parametrize(
+    ("slow", "idle", "without_ranks"),
+    [([0], [], [0]), ([0, 1], [], []), ([0], [2], [2]), ([0], [0], [0])],
+    ids=["alone", "two-at-once", "beside-an-idle-one", "again"],
+)
+def test_only_a_machine_that_alone_is_slow_returns_without_ranks(slow, idle, without_ranks):
+    """On full cores many have long round trips, and their ranks would crowd onto ever fewer workers."""
+    placement = settled_story(workers=8, machines=4).scheduler.placement
+    machines = sorted({member.machine for member in placement.members})
+    numbers = {member.id: machines.index(member.machine) for member in placement.members}
+    before = replace(placement, speeds=[NO_SPEED if own in idle else 1.0 for own in numbers.values()])
+    benched = {name: Reach(name, round_trip_ticks=10) for name, own in numbers.items() if own in slow}
+    speeds = speeds_on_return(before, benched)
+    assert speeds == {name: NO_SPEED if own in without_ranks else 1.0 for name, own in numbers.items()}

@@ -400,6 +400,17 @@ def test_of_two_workers_that_miss_each_other_the_one_that_is_late_is_benched(lat
     assert [member.id for member in story.scheduler.placement.benched] == [pair[late].name]
 
 
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="bug 7461")
+def test_the_late_workers_of_a_machine_lose_their_work_with_the_first_that_is_silent():
+    story = settled_story(workers=6, machines=3)
+    first, second = on_machine(story, story.primary(0).machine.member.machine)
+    story.world.after(4, vars(first).update, {"paused": True})
+    epochs = story.scheduler.epochs
+    keep_busy(story, [], 0.3, 5, half_busy=[second])
+    assert {first.name, second.name}.isdisjoint(member.id for member in story.scheduler.placement.members)
+    assert story.scheduler.epochs == epochs + 1
+
+
 def share_computed_beside(story, late):
     """Of the steps that are put while these workers take one turn of 16 s."""
     first = story.simulation.position
