@@ -1,6 +1,6 @@
 # 10602: A pool gives a retiring worker its second signal
 
-State: open. Harm: lost. Found by [the second tester of pools](../testers/0.9-second-pool.md), a model.
+State: fixed. Harm: lost. Found by [the second tester of pools](../testers/0.9-second-pool.md), a model.
 
 ## How it showed
 
@@ -16,8 +16,13 @@ The reverse order showed too: a time limit's SIGTERM stopped a worker that the a
 
 ## Fix
 
-None was tried. The pool could retire its workers with a signal of its own, as it does its recorders, that never counts as a first or a second one.
+The pool retires its workers with a signal of its own, `RETIRE` in `worker/process.py`, which counts neither as a first signal nor as a second one. A worker stops at once only at the second SIGTERM or SIGINT, in whichever order they come.
 
 ## Test
 
-`tests/known/cases/pool_signals_a_worker_again.py` is expected to fail.
+`test_a_member_moves_with_its_state_long_after_all_its_processes_have_had_sigterm` in `tests/cluster/pool/test_troubles.py` replaces the tester's case. Two tests in `tests/unit/pool/test_leaving.py` show the signal that is sent, and the reverse order.
+All three failed without the fix. The tester's case gave a sum of 2 for 12 steps without it, and 11 for 11 with it. The reverse order was not run by itself on real processes.
+
+## Cost
+
+A worker that only its pool has retired no longer logs what it waits for. A worker of 0.8.0 has no handler for the new signal, so it would die if a new agent took it over and moved its member. That is from reading.

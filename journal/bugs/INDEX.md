@@ -2,7 +2,7 @@
 
 This page is generated. [The README](README.md) explains it.
 
-## Open: 35
+## Open: 34
 
 | Number | Bug | Harm |
 |---|---|---|
@@ -39,7 +39,6 @@ This page is generated. [The README](README.md) explains it.
 | [10552](10552-a-rank-that-holds-the-gil-notices-a-cut-late.md) | A rank whose solver holds the GIL notices a cut late | stops |
 | [10600](10600-a-cut-off-machine-stays-home.md) | In a full pool, a machine that is cut off stays its members' home | lost |
 | [10601](10601-a-member-is-moved-from-the-side-that-serves-it.md) | A pool moves a member away from the side of a cut that serves it | stops |
-| [10602](10602-a-pool-gives-a-worker-its-second-signal.md) | A pool gives a retiring worker its second signal | lost |
 | [10603](10603-a-middle-job-still-skips-for-a-flood.md) | A job between the top one and a flood still skips a few steps | promise |
 
 ## Partly fixed: 60
@@ -107,7 +106,7 @@ This page is generated. [The README](README.md) explains it.
 | [10351](10351-a-job-between-skips-for-a-lower-flood.md) | A job between the top one and a flood skips for the flood's sake | promise |
 | [10700](10700-full-cores-crowd-the-ranks-onto-few-workers.md) | On full cores, the ranks crowd onto ever fewer workers | stops |
 
-## Fixed: 1401
+## Fixed: 1402
 
 | Number | Bug | Harm |
 |---|---|---|
@@ -1512,6 +1511,7 @@ This page is generated. [The README](README.md) explains it.
 | [10502](10502-a-refusal-for-a-missing-directory-stands.md) | A refusal for a missing directory stands when the directory is back | stops |
 | [10550](10550-ranks-wait-in-a-held-workers-lobby.md) | Ranks wait in the lobby of a worker that is held down | stops |
 | [10551](10551-a-reset-strands-a-step-behind-the-gil.md) | A reset strands a step while the solver holds the GIL | promise |
+| [10602](10602-a-pool-gives-a-worker-its-second-signal.md) | A pool gives a retiring worker its second signal | lost |
 
 ## Intended: 1
 

@@ -31,7 +31,7 @@ from tailrace.preload import ONE_THREAD
 from tailrace.recording.members import JSON_FILES
 from tailrace.scheduler.placement.assignment import MACHINE_SHARE
 from tailrace.worker.execution import executors
-from tailrace.worker.process import PATIENCE_S
+from tailrace.worker.process import PATIENCE_S, RETIRE
 
 logger = logging.getLogger("tailrace")
 
@@ -256,7 +256,7 @@ class Attendant(threading.Thread):
         machine, host, _, lost_timeout_s = self._agent.settings
         processes, is_leaving = self._processes, self._agent.is_leaving
         for role in self._new_workers if is_leaving else ():
-            processes.retire(role)
+            processes.retire(role, RETIRE)
         running, self._new_workers = processes.running(), set()
         workers = {f"{WORKER}{number}" for number in range(seat.workers.count(machine.name))}
         if seat.home == machine.name:
@@ -271,7 +271,7 @@ class Attendant(threading.Thread):
             self._leave_home(running, seat.home)
         for role in running - workers:
             if role.startswith(WORKER):
-                processes.retire(role)
+                processes.retire(role, RETIRE)
         work = partial(roles.run_worker, self._folder / "contact.json", host, machine)
         self._new_workers = set() if self._agent.is_leaving else workers - running
         for role in self._new_workers:

@@ -27,7 +27,7 @@ class _Started(Struct):
     pool: str = ""
     """The folder that it serves. A copy of that folder lists it too, and must leave it alone."""
     is_retiring: bool = False
-    """A worker stops at once on a second signal, so it must get only one."""
+    """Each is asked only once, so that no signal cuts its ending short."""
 
     @property
     def is_alive(self) -> bool:

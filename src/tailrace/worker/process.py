@@ -103,6 +103,8 @@ PATIENCE_S = 3.0
 
 A batch system signals a worker and its parent, which passes the signal on. So the first often comes twice.
 """
+RETIRE = signal.SIGRTMIN
+"""A pool retires its workers with this. It counts neither as a first signal nor as a second one."""
 MEMORY_CHECK_TICKS = 10
 REUSED_STATE_BYTES = 1 << 20
 MAPPED_BYTES = 8 << 20
@@ -139,14 +141,18 @@ def serve(
         raise ClusterError(f"`ulimit -n` is {limit}, and a worker needs {FILES_NEEDED}")
     os.environ.update(ONE_THREAD)
 
-    async def main(stop: asyncio.Event) -> None:
-        asyncio.get_running_loop().set_default_executor(ThreadPool(thread_name_prefix="tailrace-pool"))
+    async def main(signalled: asyncio.Event) -> None:
+        loop, stop = asyncio.get_running_loop(), asyncio.Event()
+        loop.add_signal_handler(RETIRE, stop.set)
+        first_signal = asyncio.create_task(signalled.wait())
+        first_signal.add_done_callback(lambda _: stop.set())
+        loop.set_default_executor(ThreadPool(thread_name_prefix="tailrace-pool"))
         await asyncio.to_thread(executors.prepare)
         while not stop.is_set():
-            await serve_one_cluster(stop)
+            await serve_one_cluster(stop, signalled)
             gc.collect()  # That unmaps the old store's memory.
 
-    async def serve_one_cluster(stop: asyncio.Event) -> None:
+    async def serve_one_cluster(stop: asyncio.Event, signalled: asyncio.Event) -> None:
         route = host if host and host not in hosts.WILDCARDS else await _route_to(scheduler, stop)
         if not route or stop.is_set():
             return
@@ -172,7 +178,7 @@ def serve(
         stopping: asyncio.Future[Any] = asyncio.create_task(stop.wait())
         await asyncio.wait([stopping, shell.cluster_ended], return_when=asyncio.FIRST_COMPLETED)
         stopping.cancel()
-        failure = await shell.hand_over(stop) if stop.is_set() else ""
+        failure = await shell.hand_over(signalled) if stop.is_set() else ""
         reserved.close()
         shell.stop()
         if shell.cluster_ended.done() and isinstance(shell.cluster_ended.result(), Stop):
@@ -277,21 +283,21 @@ class _StoreShell(Shell[Store]):
             return False
         return all(executor.is_idle for executor in self._executors.values())
 
-    async def hand_over(self, stop: asyncio.Event) -> str:
-        """Waits until the store may leave, or `stop` is set again. Returns what went wrong, if anything."""
+    async def hand_over(self, signalled: asyncio.Event) -> str:
+        """Waits until the store may leave, or a second signal comes. Returns what went wrong, if anything."""
         store = self.machine
         store.leave()
+        await self._until_free(signalled)  # After `RETIRE`, the first signal has yet to come.
         with suppress(TimeoutError):
             await asyncio.wait_for(self._until_free(asyncio.Event()), PATIENCE_S)
         if not self._is_free:
-            stop.clear()
+            signalled.clear()
             logger.warning(
                 "waiting for other workers to take %s; use `tailrace stop` to end the whole cluster, "
                 "or signal again to stop at once",
                 store.last_copies or "this one's data",
             )
-            await self._until_free(stop)
-            stop.set()
+            await self._until_free(signalled)
         if self.cluster_ended.done() or not store.last_copies:
             return ""
         return "stopped before other workers had taken its data, of which it may have held the only copies"

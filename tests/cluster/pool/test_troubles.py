@@ -14,6 +14,7 @@ from subprocess import PIPE
 from unittest import mock
 
 import numpy as np
+import psutil
 import pytest
 from msgspec.structs import replace
 
@@ -28,7 +29,7 @@ from tailrace.recording.members import MemberRecordings
 from tests.cluster.batch_jobs import RECIPE, bridge_at, put
 from tests.cluster.commands import Command, run
 from tests.cluster.pool.test_pool import await_end, latest, simulate, states, sums, totals
-from tests.promises.harness.processes import paused
+from tests.promises.harness.processes import paused, send
 from tests.system import PATIENCE_S, ROOT, eventually
 
 
@@ -319,6 +320,24 @@ def test_a_repeated_sigterm_ends_the_members_only_once_the_pool_has_offered_that
             put(bridge, range(2, 4))
             m1.process.terminate()
             assert m1.wait() == 0
+
+
+@pytest.mark.slow
+def test_a_member_moves_with_its_state_long_after_all_its_processes_have_had_sigterm(tmp_path):
+    with agent(tmp_path / "scan", "m1") as m1, tailrace.Pool(tmp_path / "scan") as pool:
+        pool.submit(totals, "flux")
+        with bridge_at(pool.address, 0, simulation="a") as bridge:
+            put(bridge, range(4))
+            first = psutil.Process(m1.process.pid)
+            send(signal.SIGTERM, [own.pid for own in (first, *first.children(recursive=True))])
+            for _ in "agent", "worker 0", "worker 1":
+                m1.line("signal again")
+            with agent(tmp_path / "scan", "m2"):
+                assert m1.wait() == 0
+                put(bridge, range(4, 6))
+                with pool.client("a") as client:
+                    last = next(client.job("flux").results("sum", start=5, timeout=PATIENCE_S))
+                assert last.value == sums(6)[-1]
 
 
 def test_a_renamed_folder_keeps_its_plan_when_another_takes_its_old_name(tmp_path):

@@ -1,5 +1,7 @@
-"""A batch system signals the processes that exist, so an agent passes SIGTERM on to the newest."""
+"""A batch system signals only the processes that exist, so an agent retires the newest itself."""
 
+import asyncio
+import signal
 from types import SimpleNamespace
 from unittest import mock
 
@@ -8,6 +10,7 @@ import pytest
 from tailrace.pool import agent
 from tailrace.pool.folder import PoolFolder
 from tailrace.pool.seating import MemberSeat, PoolMachine, SeatingPlan
+from tailrace.worker import process
 
 SEAT = MemberSeat("cluster", "m1", ["m1"])
 
@@ -39,3 +42,34 @@ def test_no_worker_that_starts_as_the_signal_comes_goes_on_serving(tmp_path, mom
     signal_if("a turn later")
     attendant._turn(SEAT, {})
     assert (bool(started), processes.retire.called) == (is_started, is_retired)
+
+
+def test_a_worker_that_is_moved_gets_no_signal_that_could_be_its_second(tmp_path):
+    settings = agent.AgentSettings(PoolMachine("m2", "", 2, 1), None, False, None)
+    own = SimpleNamespace(
+        pool=PoolFolder(tmp_path), settings=settings, plan=SeatingPlan({"a": SEAT}), is_leaving=True
+    )
+    attendant, role = agent.Attendant(own, SEAT.cluster), f"{agent.WORKER}0"
+    attendant._processes._by_role[role] = mock.Mock(is_retiring=False)
+    with mock.patch("tailrace.pool.processes.contact"), mock.patch("psutil.Process") as worker:
+        attendant._turn(SEAT, {})
+    (sent,) = worker.return_value.send_signal.call_args.args
+    assert sent not in (signal.SIGTERM, signal.SIGINT)
+    assert sent == process.RETIRE
+
+
+def test_a_worker_that_the_pool_has_retired_stops_only_at_the_second_signal():
+    async def signals_needed():
+        signalled, count = asyncio.Event(), 0
+
+        async def until_free(event):
+            nonlocal count
+            if event is signalled and not event.is_set():  # Only a signal ends this wait.
+                count += 1
+                event.set()
+
+        shell = mock.Mock(_is_free=False, _until_free=until_free)
+        await process._StoreShell.hand_over(shell, signalled)
+        return count
+
+    assert asyncio.run(signals_needed()) == 2
