@@ -170,6 +170,7 @@ class Agent:
             idle=idle,
             ended=ended,
             deserted=[cluster for cluster, home in homes.items() if home.is_deserted],
+            unheard=[cluster for cluster, home in homes.items() if home.is_unheard],
             address=self._reach.address,
             reaches_most=self._reach.reaches_most,
             is_cut_off=self._reach.is_cut_off,

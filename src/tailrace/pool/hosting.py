@@ -58,6 +58,8 @@ class Home:
         """Whether the cluster only stays for results that are in its memory alone."""
         self.is_deserted = False
         """Whether it has no simulation, and none of the workers that it had, so that it can only wait."""
+        self.is_unheard = False
+        """Whether no scheduler answered the last turn."""
         self.has_ended = False
         self._offered_at: float | None = None
         """When the jobs were first given to the cluster."""
@@ -78,6 +80,7 @@ class Home:
             overview = loops.call(client.directory.describe_once())
         except ClusterError:
             self.is_idle = self.is_deserted = False
+            self.is_unheard = True
             if not is_leaving:  # It refuses to start while another scheduler answers.
                 storage.make_folders(self._cluster)
                 work = partial(
@@ -89,6 +92,7 @@ class Home:
                 )
                 self._processes.start(SCHEDULER, work)
             return
+        self.is_unheard = False
         silent_s = min((silence.seconds for silence in overview.absent), default=0.0)
         self.is_deserted = overview.is_learning and not is_requested and silent_s >= folder.SILENT_S
         if overview.is_learning or not self._description:

@@ -25,6 +25,8 @@ class PoolMachine(Struct, frozen=True):
     """The clusters that it has stopped, and that the plan may still name."""
     deserted: list[str] = []
     """The clusters that it is home to, which have no simulation, and only wait for their silent workers."""
+    unheard: list[str] = []
+    """The clusters that it is home to, whose scheduler does not answer it."""
     address: str = ""
     """Where the other agents test their way to it."""
     reaches_most: bool = False
@@ -145,6 +147,10 @@ class _Room:
         return replace(seat, home=self._home_of(seat, workers), workers=workers)
 
     def _home_of(self, seat: MemberSeat, workers: list[str]) -> str:
+        """A home needs no place, so it leaves a machine that is cut off, unless its cluster goes on there."""
+        home = self._machines.get(seat.home)
+        if home and home.is_cut_off and seat.cluster in home.unheard:
+            workers = [name for name in workers if not self._machines[name].is_cut_off] or workers
         choices = workers or self._staying or [*self._machines]
         return seat.home if seat.home in choices else choices[0]
 

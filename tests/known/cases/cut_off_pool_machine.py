@@ -3,6 +3,8 @@
 `full`: three members fill the pool, and its time limit comes. Every accepted step is to be in a saved state.
 In the control the machine is killed too.
 
+`behind`: the same, but the ranks run on that machine.
+
 `ranks`: a member runs on that machine, and its steps are to be accepted. The control has only two machines.
 """
 
@@ -17,7 +19,7 @@ from extra import Network, Rank, np, tailrace, total, variant
 
 from tests.promises.harness.processes import send
 
-MODE = variant("full", "ranks")
+MODE = variant("full", "behind", "ranks")
 MACHINES = ["m1", "m2"] if CONTROL and MODE == "ranks" else ["m1", "m2", "m3"]
 PR_SET_CHILD_SUBREAPER = 36
 
@@ -45,7 +47,7 @@ def case(folder):
         start(*network.on(name), *words, "--memory-limit", "1GB", "--machine", name) for name in MACHINES
     ]
     assert until(lambda: len(pool.machines()) == len(MACHINES))
-    names, place = ("abc", ()) if MODE == "full" else ("a", network.on("m1"))
+    names, place = "a" if MODE == "ranks" else "abc", () if MODE == "full" else network.on("m1")
     members = {name: Rank(pool.address, on=place, simulation=name) for name in names}
     assert all(member.wait_for_analysis(60) for member in members.values())
     play(members, 2)

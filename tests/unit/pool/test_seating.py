@@ -102,6 +102,18 @@ def test_a_machine_that_is_cut_off_gets_no_newcomer_and_its_members_move():
     assert (workers(plan), plan.seats["x"].home) == ({"x": ["b", "c"], "y": ["b", "c"]}, "b")
 
 
+@pytest.mark.parametrize(
+    ("is_cut_off", "is_unheard", "home"), [(True, True, "b"), (True, False, "a"), (False, True, "a")]
+)
+def test_in_a_full_pool_a_home_moves_only_if_it_is_cut_off_from_its_cluster(is_cut_off, is_unheard, home):
+    sound = [machine("a", 1), machine("b", 1)]
+    plan = planned(SeatingPlan(), sound, "x")
+    unheard = [plan.seats["x"].cluster] if is_unheard else []
+    plan = planned(plan, [machine("a", 1, is_cut_off=is_cut_off, unheard=unheard), machine("b", 1)])
+    assert (workers(plan), plan.seats["x"].home) == ({"x": ["a", "b"]}, home)
+    assert planned(plan, sound) == plan
+
+
 def test_a_deserted_cluster_has_workers_only_while_nobody_waits():
     plan = planned(SeatingPlan(), [machine("m")], "x")
     deserted = [plan.seats["x"].cluster]
