@@ -58,7 +58,7 @@ Each bug has [an entry of its own](bugs/INDEX.md), and designs that lost lie bes
 | [where-the-time-goes.md](where-the-time-goes.md) | At full size, how long is each phase of a step beside its limit, and why are the last machines last? |
 | [the-tail.md](the-tail.md) | Would a flood carry more if fast machines ran further ahead, and which control of the links carries most between machines? |
 | [full-links.md](full-links.md) | How do small messages and commits get past bulk data on a full link? |
-| [full-width.md](full-width.md) | What do mild faults cost with 4,096 ranks and 256 workers? |
+| [full-width.md](full-width.md) | What do mild faults cost with 256 workers, and 4,096 or 16,384 ranks? |
 | [batches.md](batches.md) | When is a batch of joining or retiring workers complete, and how does a machine go and return as a whole? |
 | [lost-packets.md](lost-packets.md) | The cost of a lost packet |
 | [cheap-tags.md](cheap-tags.md) | Where does a tag go, and whose AES-GCM do native threads call? |

@@ -31,3 +31,7 @@ Ranks whose solver holds the GIL [are not called back either](10551-a-reset-stra
 ## Cost
 
 A reset throws away the unfinished pieces of one step. Each new bulk link has one more header.
+
+## At the full width
+
+[The runs on separate machines](../full-width.md#with-4096-ranks) have the figures after the fix, the worse ones too.

@@ -22,3 +22,7 @@ At the full width that left four epochs, since the signals come over a second or
 ## Cost
 
 The status lists a worker that has left until the last of its group has. Under a running job, a handover begins 1.5 to 3 s later.
+
+## At the full width
+
+[The runs on separate machines](../full-width.md#with-4096-ranks) have the figures after the fix, the worse ones too.

@@ -22,3 +22,7 @@ Newcomers are [taken in batches](../batches.md), once the last epoch has settled
 
 Under a running job, a new worker gets work 1.5 to 3 s later. 
 At the full width a rack now joins in one epoch, and nobody is benched. That epoch still delays the alert by more than a cut does ([10203](10203-new-workers-get-ranks-while-cold.md)).
+
+## At the full width
+
+[The runs on separate machines](../full-width.md#with-4096-ranks) have the figures after the fix, the worse ones too.
