@@ -272,6 +272,7 @@ Each bug has [an entry of its own](bugs/INDEX.md), and designs that lost lie bes
 | [testers/](testers) | What did those who tried to break the fixes and rules since `b4ebbfcf` find, what held, and which leads are left? |
 | [one-generator.md](one-generator.md) | How does one seed try all features together, and what does it find? |
 | [judging-what-a-value-covers.md](judging-what-a-value-covers.md) | A simulated campaign whose values list their steps. **Superseded** by `one-generator.md`. |
+| [promises-restored.md](promises-restored.md) | Which promises that 0.8.0 had weakened hold again, and which are open bugs? |
 | [steady-tests.md](steady-tests.md) | How are the tests that fail by chance found? |
 | [changed-fault-tests.md](changed-fault-tests.md) | Are the fault tests that 0.6.0 changed still as strict? |
 | [unattended-checks.md](unattended-checks.md) | Do the promises hold with nobody there? |

@@ -16,7 +16,7 @@ Steps are admitted some way ahead of the simulation, and these had been admitted
 This was not fixed. Promise 3 now says that a step is `accepted` only if it was *offered* to an analysis, and that a later cancel does not take that offer back.
 So steps that were promised for a cancelled job alone are `accepted`, up to the one that `cancel` returns. A job that finds room meanwhile is still [offered](../offers.md) them.
 `tests/simulated/jobs/test_cancelling.py` tests that. The brief still says that an accepted chunk is used, so `test_every_step_that_is_accepted_after_a_cancel_is_used_by_somebody` there is an expected failure.
-No further fix was tried after 0.8.0. The rest of this entry tells of the recalls of 0.6.0, which are gone with their tests.
+No further fix was tried after 0.8.0. The rest of this entry tells of the recalls of 0.6.0, which are gone with the tests that it names.
 
 ## The partial fix of 0.6.0
 

@@ -10,7 +10,7 @@ The tester's case still demands a start, and so fails, on `b4ebbfcf` too. The re
 
 A changed promise is no fix, so `test_the_next_runs_job_starts_beside_a_hung_one_on_the_least_memory` in `test_memory.py` is an expected failure. No further fix was tried after 0.8.0.
 
-The sections below tell how things stood before that.
+The sections below tell how things stood before that. Some of the tests that they name have gone since.
 
 ## How it showed
 

@@ -9,7 +9,7 @@ Within a job one hang is provided for. After a second, that job's other analyses
 
 That part is open, and `test_a_healthy_analysis_goes_on_beside_two_hung_ones_of_its_job` is an expected failure. No further fix was tried after 0.8.0.
 
-The sections below tell how things stood before that.
+The sections below tell how things stood before that. Some of the tests that they name have gone since.
 
 ## How it showed
 

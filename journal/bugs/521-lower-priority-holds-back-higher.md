@@ -70,7 +70,7 @@ A worker also reads large tiles by priority now, which these pieces were too sma
 
 **What remains** is the last row: a higher job that reads over a sixteenth of a rank's piece, on links too slow for the lower one. It needs the rank to count bytes in place of slots, and the worker to stop reading the lower lane meanwhile.
 
-The sections below tell how things stood before all that.
+The sections below tell how things stood before all that. Some of the tests that they name have gone since.
 
 ## How it showed
 

@@ -1,6 +1,6 @@
 # 7531: A worker that alone is busy loses its work although it keeps up
 
-State: open. Harm: slow. Found by the reviewer of changed tests, a model. It came with the fix of [7160](7160-one-late-worker-holds-up-calm-ones.md).
+State: open. Harm: promise. Found by the reviewer of changed tests, a model. It came with the fix of [7160](7160-one-late-worker-holds-up-calm-ones.md).
 
 ## How it showed
 

@@ -1,6 +1,6 @@
 # 8017: What an import has read changes silently
 
-State: fixed. Harm: wrong. Found by the tester who read the journal, a model.
+State: partly fixed. Harm: wrong. Found by the tester who read the journal, a model.
 
 ## How it showed
 
@@ -15,10 +15,12 @@ The pins left out variables, and an executor did not watch files that were open 
 A file that is mapped counts as open, so its edit fails the steps as that of any pinned file does.
 
 Variables and writable files are pinned too, but may vary for good reasons: workers differ in `SLURM_PROCID`, and steps may write their output to such a file. So they fail no step. The first value after one has varied names it in its `reason`, once in a run.
+That is only a warning, and the value still changes within the run, so this part stays open.
 
 ## Test
 
 `test_an_edit_of_a_file_that_the_import_keeps_open_for_writing_is_named`, `test_so_is_a_variable_that_a_new_import_finds_changed` and the third case of `test_no_step_sees_an_edit_through_a_file_that_the_import_has_kept_open`, in `tests/cluster/own_code/test_pinned_imports.py`.
+`test_an_edit_of_a_file_that_the_import_keeps_open_for_writing_changes_no_value` there shows what is left, and is an expected failure.
 
 ## Cost
 

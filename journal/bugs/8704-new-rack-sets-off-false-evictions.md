@@ -17,6 +17,7 @@ Newcomers are [taken in batches](../batches.md), once the last epoch has settled
 ## Test
 
 `tests/simulated/recovery/test_batches.py`. A rack that joins 192 workers cost five epochs and a false detour there, and now costs one.
+What is left is [10203](10203-new-workers-get-ranks-while-cold.md), which has the expected failure.
 
 ## Cost
 

@@ -20,7 +20,7 @@ A job that has yet to start is refused, and so is a recipe's job for a run that 
 
 ## Test
 
-`tests/simulated/jobs/test_missing_modules.py`, and `test_a_worker_without_a_module_costs_the_other_jobs_no_step` on real processes.
+`tests/simulated/jobs/test_missing_modules.py`. A test on real processes went with the fix that 4504 replaced.
 The earlier test on real processes had stopped testing anything: its module was the analyst's own, and so was copied to the worker.
 
 For what is left, `test_a_joiner_works_for_a_higher_job_whether_or_not_it_can_load_a_lower_one` in that file is an expected failure. It passes if the joiner has the module.

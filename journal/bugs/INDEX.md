@@ -2,7 +2,7 @@
 
 This page is generated. [The README](README.md) explains it.
 
-## Open: 33
+## Open: 41
 
 | Number | Bug | Harm |
 |---|---|---|
@@ -19,7 +19,7 @@ This page is generated. [The README](README.md) explains it.
 | [4613](4613-workers-use-other-settings.md) | Workers use other settings | wrong |
 | [7320](7320-a-waiting-put-needs-the-gil-back.md) | A put that waits needs the GIL back from a thread without a core | promise |
 | [7460](7460-a-deep-foreign-queue-crowds-a-worker-out.md) | Another program's deep queue crowds a worker out | promise |
-| [7531](7531-a-lone-busy-worker-that-keeps-up-loses-its-work.md) | A worker that alone is busy loses its work although it keeps up | slow |
+| [7531](7531-a-lone-busy-worker-that-keeps-up-loses-its-work.md) | A worker that alone is busy loses its work although it keeps up | promise |
 | [8014](8014-undecided-restart-hides-rows-unsaid.md) | An undecided restart of a recipe without states hides rows, and no result says why | promise |
 | [8018](8018-a-false-elementwise-passes-the-sample.md) | A false `elementwise=True` passes the sample | wrong |
 | [8023](8023-cancel-before-the-replacement-starts.md) | A cancel of the old job before its replacement has started leaves steps out | promise |
@@ -39,8 +39,16 @@ This page is generated. [The README](README.md) explains it.
 | [10552](10552-a-rank-that-holds-the-gil-notices-a-cut-late.md) | A rank whose solver holds the GIL notices a cut late | stops |
 | [10601](10601-a-member-is-moved-from-the-side-that-serves-it.md) | A pool moves a member away from the side of a cut that serves it | stops |
 | [10603](10603-a-middle-job-still-skips-for-a-flood.md) | A job between the top one and a flood still skips a few steps | promise |
+| [11400](11400-a-rack-with-the-slurm-scripts-node-loses-steps.md) | The loss of a rack with a Slurm job's first node can lose accepted steps | lost |
+| [11401](11401-a-fallback-is-taken-for-a-module-that-was-not-copied.md) | A function takes its fallback for a module that was not copied | wrong |
+| [11402](11402-some-reads-are-not-observed.md) | A state goes on although a file that it read unobserved has changed | wrong |
+| [11403](11403-unwritten-cells-in-hdf5-are-zeros.md) | Unwritten cells of an openPMD series in HDF5 are read as 0 | wrong |
+| [11404](11404-a-put-waits-for-queued-kernels.md) | A put of arrays on a GPU waits for the queued kernels | promise |
+| [11405](11405-a-hang-delays-the-next-leg.md) | An analysis that has just begun to hang delays its job's next leg | stops |
+| [11406](11406-a-second-hung-machine-costs-90-seconds.md) | A second machine on which tasks hang costs 90 s | stops |
+| [11407](11407-a-failover-waits-for-a-stalled-file-system.md) | A failover waits for as long as the contact file's file system is stalled | stops |
 
-## Partly fixed: 61
+## Partly fixed: 63
 
 | Number | Bug | Harm |
 |---|---|---|
@@ -69,6 +77,7 @@ This page is generated. [The README](README.md) explains it.
 | [5526](5526-burst-of-particles-is-skipped.md) | With buffer_bytes set, every burst of particles is skipped on an idle cluster | promise |
 | [5528](5528-two-hung-readers-blind-an-alert.md) | A second hung analysis of particles is never suspended, and its equals skip every step | stops |
 | [6021](6021-many-small-jobs-delay-an-alert.md) | A hundred small jobs delay an alert | stops |
+| [6022](6022-replacement-waits-after-a-loss-of-power.md) | After a whole cluster has lost power, its replacement waits for a person | stops |
 | [6026](6026-redistributions-grow-slower.md) | Redistributions grow slower with many recorded analyses | promise |
 | [6321](6321-simulations-inherit-one-launch.md) | Simulations that inherit one launcher's id are spliced | wrong |
 | [7461](7461-a-starved-machine-is-excused-as-it-returns.md) | A starved machine is excused during the repair that its own return begins | stops |
@@ -81,6 +90,7 @@ This page is generated. [The README](README.md) explains it.
 | [8011](8011-a-state-of-blocks-mixes-two-decompositions.md) | A state behind values for each block mixes two decompositions | wrong |
 | [8013](8013-a-clock-goes-back-in-skipped-steps.md) | A clock that goes back only in steps that an average is not given | wrong |
 | [8016](8016-halves-of-two-simulations-mix.md) | Halves of two simulations mix in one process, or behind containers | wrong |
+| [8017](8017-what-an-import-read-changes-silently.md) | What an import has read changes silently | wrong |
 | [8029](8029-hung-mount-ends-all-saves.md) | One worker's hung mount silently ends all saves | stops |
 | [8038](8038-the-latest-results-of-no-declared-size-are-dropped.md) | The latest results of no declared size are dropped | lost |
 | [8044](8044-early-stall-waits-out-the-quiet-time.md) | `--notify` tells of an early stall only after the quiet time | promise |
@@ -106,7 +116,7 @@ This page is generated. [The README](README.md) explains it.
 | [10600](10600-a-cut-off-machine-stays-home.md) | In a full pool, a machine that is cut off stays its members' home | lost |
 | [10700](10700-full-cores-crowd-the-ranks-onto-few-workers.md) | On full cores, the ranks crowd onto ever fewer workers | stops |
 
-## Fixed: 1402
+## Fixed: 1400
 
 | Number | Bug | Harm |
 |---|---|---|
@@ -1240,7 +1250,6 @@ This page is generated. [The README](README.md) explains it.
 | [6018](6018-openssl-of-the-system-and-of-conda.md) | A C code with the system's HDF5 cannot open a bridge from a conda Python | stops |
 | [6019](6019-fips-mode.md) | Nothing connects on a machine in FIPS mode | stops |
 | [6020](6020-flooded-link-causes-a-failover.md) | A flooded link causes a false failover | stops |
-| [6022](6022-replacement-waits-after-a-loss-of-power.md) | After a whole cluster has lost power, its replacement waits for a person | stops |
 | [6023](6023-advice-that-gives-wrong-averages.md) | The refusal of `sel(time=)` gives advice that spoils an average | promise |
 | [6024](6024-nfs-hides-a-new-contact-file.md) | NFS hides a new contact file | promise |
 | [6025](6025-memory-high-is-ignored.md) | A control group's `memory.high` is ignored | promise |
@@ -1335,7 +1344,6 @@ This page is generated. [The README](README.md) explains it.
 | [8008](8008-unknown-parent-costs-the-state.md) | Naming a parent that the directory never saw costs the state | lost |
 | [8012](8012-values-of-blocks-stay-those-of-the-first-leg.md) | Values for each block stay those of the first leg, and nothing says so | wrong |
 | [8015](8015-a-table-raises-from-the-33rd-run.md) | A job's table raises from the 33rd run on | stops |
-| [8017](8017-what-an-import-read-changes-silently.md) | What an import has read changes silently | wrong |
 | [8019](8019-a-fresh-copy-takes-steps-out-of-order.md) | A fresh copy of a function takes two steps in the wrong order | wrong |
 | [8020](8020-errors-cover-too-seldom-at-a-stop.md) | Errors cover the truth too seldom at a stop | wrong |
 | [8021](8021-powers-in-sums.md) | `np.power` in a sum differs from NumPy at the ends of the range | wrong |

@@ -17,7 +17,7 @@ One file for each bug, named `NUMBER-name.md`. Numbers below 800 were known in 0
 | 60xx | Known in 0.7.0. |
 | 61xx to 7xxx | Found after 0.7.0. |
 | 8xxx | Known in 0.8.0. |
-| 9xxx | Found after 0.8.0. |
+| From 9000 | Found after 0.8.0. |
 
 The harms, worst first, are **lost** (confirmed data), **hole** (security), **wrong** (an answer), **untold** (an alert or a stop), **stops** (a crash or hang) and **promise** (any other).
 An entry has this form. Bugs of one cause share the account of their design.

@@ -1,5 +1,7 @@
 """Arrays on a device. The test device of `array-api-strict` refuses to be read by NumPy, as a GPU does."""
 
+import time
+
 import array_api_strict as xp
 import numpy as np
 import pytest
@@ -128,3 +130,21 @@ def test_statics_and_particles_are_copied_and_a_wrong_type_is_refused(cluster, c
             bridge.put(step | {"x": on_device(values.astype("float32"))})
         bridge.put(step)
     assert_equal({name: own[0].value for name, own in published(job).items()}, {"x": values**2, "v": 6})
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="bug 11404")
+def test_a_put_keeps_its_bound_behind_queued_kernels(cluster, client, transfers, monkeypatch):
+    kind, block = type(xp.asarray(0)), tailrace.Block((4,), (0,), (4,), "float64")
+    to_host = kind.__dlpack__
+
+    def after_the_kernels(array, **options):
+        time.sleep(0.5)
+        return to_host(array, **options)
+
+    monkeypatch.setattr(kind, "__dlpack__", after_the_kernels)
+    with tailrace.Bridge(cluster.address, rank=0, size=1, arrays={"x": block}, put_timeout=0.2) as bridge:
+        client.submit({"x": client.array("x")})
+        if not bridge.wait_for_analysis(60):
+            pytest.fail("no job has started")
+        bridge.put({"x": on_device(np.ones(4))})
+        assert bridge.statistics().worst_stall_s <= 0.2

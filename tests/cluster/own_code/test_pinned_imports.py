@@ -173,6 +173,21 @@ def test_so_is_a_variable_that_a_new_import_finds_changed(client, rank, model, m
     assert reasons[:2] == ["", ""] and "the environment variable 'GAIN'" in reasons[2]
 
 
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="bug 8017")
+def test_an_edit_of_a_file_that_the_import_keeps_open_for_writing_changes_no_value(
+    client, rank, model, table
+):
+    heat = model("KEPT = numpy.memmap(TABLE)", "int(bytes(KEPT))").heat
+    job = client.submit({"gains": client.array("u").apply(heat, shape=(2,), dtype=int)})
+    results = job.results("gains", timeout=60)
+    rank.put()
+    before = next(results)
+    table.write_text("7")
+    rank.put()
+    after = next(results)
+    assert after.status == "failed" or after.value[0] == before.value[0]
+
+
 def test_a_log_and_the_environment_are_not_pinned(client, rank, model, table):
     code = "with open(TABLE, 'a+') as log:\n    log.write(str(os.getpid()) + os.environ['PATH'])"
     assert through_crashes(client, rank, model(code, gain=1).heat, tuple, tuple) == [1, 2, 3]

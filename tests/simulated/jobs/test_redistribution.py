@@ -185,6 +185,24 @@ def test_the_other_states_keep_every_step_while_an_analysis_hangs_through_severa
     assert (past.note, past.is_whole) == ("goes on from its state after step 5", True)
 
 
+@pytest.mark.parametrize(
+    "hangs",
+    [
+        False,
+        pytest.param(True, marks=pytest.mark.xfail(strict=True, raises=AssertionError, reason="bug 11405")),
+    ],
+)
+def test_the_healthy_analyses_go_on_within_seconds_of_a_redistribution(story, hangs):
+    run, world = story.run, story.world
+    if hangs:
+        world.hung.add(story.placement.jobs[0].by_name()["chunked"].id)
+    run.step(waits=True)
+    began = world.now
+    run.redistribute()
+    run.step(waits=True)
+    assert world.now - began < 10
+
+
 def test_a_worker_that_was_cut_off_through_a_redistribution_costs_no_step_when_it_returns(story):
     """It still has the rank's link of the old leg, since TCP is slow to resend the rank's `Detach`."""
     run, world, cluster = story.run, story.world, story.cluster

@@ -292,6 +292,14 @@ def test_work_that_has_moved_to_a_second_sick_worker_moves_again(slow_run):
     assert slow_run.starts == ["worker0", "worker1"]
 
 
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="bug 11406")
+def test_a_second_sick_worker_is_relieved_as_soon_as_the_first(slow_run):
+    slow_run.block("worker0")
+    slow_run.world.run(15, lambda: slow_run.moves)
+    slow_run.blocked.add("worker1")
+    assert slow_run.has_result_within(HUNG_S + 6)
+
+
 def test_two_sick_workers_that_are_tried_again_in_turn_do_not_excuse_each_other(slow_run):
     slow_run.block("worker0")
     assert slow_run.has_result_within(15)

@@ -65,8 +65,16 @@ def test_single_precision_is_scaled_beyond_its_range(unit, path):
         assert_allclose(values_of(path, analysis), [unit / 2])
 
 
-def test_cells_that_were_never_written_are_nan(tmp_path):
-    for _, iteration in iterations(path := tmp_path / "data_%T.bp5", 2):
+@pytest.mark.parametrize(
+    "path",
+    [
+        "bp5",
+        pytest.param("h5", marks=pytest.mark.xfail(strict=True, raises=AssertionError, reason="bug 11403")),
+    ],
+    indirect=True,
+)
+def test_cells_that_were_never_written_are_nan(path):
+    for _, iteration in iterations(path, 2):
         store(iteration.meshes["refined"], np.ones(2), [4])
     assert_array_equal(values_of(path, lambda arrays: arrays["refined"]), [[1, 1, np.nan, np.nan]] * 2)
 

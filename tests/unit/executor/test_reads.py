@@ -5,6 +5,8 @@ import os
 import subprocess
 import sys
 
+import pytest
+
 from tailrace import preload
 from tailrace.executor.reads import fingerprints
 from tailrace.executor.reads.fingerprints import Fingerprints
@@ -257,3 +259,30 @@ def test_a_hidden_file_changes_a_folders_entries_and_a_new_variable_the_list_of_
     (tmp_path / ".b").touch()
     monkeypatch.setenv("EDGE_GAIN", "100")
     assert [Fingerprints().of(subject) != before[subject] for subject in subjects] == [True, False, True]
+
+
+@pytest.mark.parametrize(
+    "call",
+    [
+        "stat(path, &old)",
+        *(
+            pytest.param(
+                call, marks=pytest.mark.xfail(strict=True, raises=AssertionError, reason="bug 11402")
+            )
+            for call in ("fstatat(AT_FDCWD, path, &old, 0)", "statx(AT_FDCWD, path, 0, STATX_SIZE, &new)")
+        ),
+    ],
+)
+def test_a_size_that_compiled_code_asks_for_is_observed(tmp_path, call):
+    (tmp_path / "gain").write_text("1")
+    source = f"{COMPILED}int ask(const char *path) {{ struct stat old; struct statx new; return {call}; }}"
+    compiler = ["cc", "-D_GNU_SOURCE", "-shared", "-fPIC", "-o", "compiled.so", "-x", "c", "-"]
+    subprocess.run(compiler, input=source.encode(), cwd=tmp_path, check=True)
+    line = "threading.Event().wait(0.02); compiled.ask(b'gain')"  # A file's date may lag the clock by a tick.
+    said = subprocess.check_output(
+        [sys.executable, "-c", PROGRAM],
+        input=json.dumps([line]).encode(),
+        cwd=tmp_path,
+        env=os.environ | preload.environment(),
+    )
+    assert "size gain" in json.loads(said)[line]

@@ -104,6 +104,24 @@ def test_a_module_whose_name_is_worked_out_is_found_beside_the_function(module, 
     assert pickle.loads(pickled)() == 7
 
 
+@pytest.mark.parametrize(
+    "name",
+    [
+        "'own'",
+        "NAME",
+        pytest.param("name", marks=pytest.mark.xfail(strict=True, raises=AssertionError, reason="bug 11401")),
+    ],
+)
+def test_a_function_takes_no_fallback_for_a_module_that_the_analyst_has(module, tmp_path, name):
+    module("GAIN = 7")
+    body = f" try: return importlib.import_module({name}).GAIN\n except ImportError: return 1"
+    text = f"import importlib\ndef f(name):\n{body}"
+    pickled = sent(script(text, NAME="own", __file__=str(tmp_path / "recipe.py"))["f"])
+    del sys.modules["own"]
+    sys.path.remove(str(tmp_path / "helpers"))
+    assert on_a_worker(pickled)("own") == 7
+
+
 def test_a_package_finds_its_data_files(module, tmp_path):
     (folder := tmp_path / "helpers/pack").mkdir(parents=True)
     (folder / "__init__.py").touch()
