@@ -272,7 +272,7 @@ class Scheduler(Machine):
             self.log.check_soon()
 
     def _next_leg(self, joins: list[m.Join], verdict: Run | m.Wait) -> Run | m.Wait:
-        is_ready = isinstance(self.phase, Running) and not self._supervisor.holds_leg(self.ticks)
+        is_ready = isinstance(self.phase, Running) and not self._supervisor.holds_leg()
         return redistribution.next_leg(self.registry, joins, verdict, is_cluster_ready=is_ready)
 
     def _ask_all(self, phase: Sealing) -> None:

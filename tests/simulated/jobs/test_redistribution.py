@@ -124,6 +124,16 @@ def test_jobs_of_one_priority_skip_the_same_steps_if_the_ranks_do_not_wait(story
     assert first == second and {*first} == {"skipped", "ok"}
 
 
+def _slow_to_load(registry, name, load_s):
+    """For `World.pipeline_load_s`. A job's pipelines have new ids in each leg."""
+
+    def load_s_of(pipeline):
+        own = (job for job in registry.own_jobs() if job.name == name)
+        return load_s * any(known.id == pipeline for job in own for known in job.pipelines)
+
+    return SimpleNamespace(get=load_s_of)
+
+
 @pytest.mark.parametrize(
     "load_s",
     [4, pytest.param(35, marks=pytest.mark.xfail(strict=True, raises=AssertionError, reason="bug 4534"))],
@@ -133,13 +143,7 @@ def test_jobs_of_one_priority_skip_the_same_steps_though_one_is_slow_to_load(sto
     story.submit_dict(100_000, 0)
     for _ in range(12):
         run.step(waits=True)
-
-    def load_s_of(pipeline):
-        """The dict's pipelines have new ids in each leg."""
-        own = (job for job in registry.own_jobs() if job.name == "100000")
-        return load_s * any(known.id == pipeline for job in own for known in job.pipelines)
-
-    world.pipeline_load_s = SimpleNamespace(get=load_s_of)
+    world.pipeline_load_s = _slow_to_load(registry, "100000", load_s)
     run.redistribute()
     for _ in range(load_s + 10):
         run.step(waits=False)
@@ -243,3 +247,43 @@ def test_a_leg_does_not_wait_for_a_recipe_that_could_start_only_with_the_ranks_v
     run.end(killed=False)
     assert world.run(30, lambda: not registry.unfinished())
     assert [(got.step, got.status) for got in story.results("total", [job])] == [(8, "ok"), (9, "ok")]
+
+
+@pytest.mark.parametrize("priority", [0, 1])
+def test_a_leg_does_not_wait_for_a_recipe_that_is_in_line_behind_an_invited_job(priority):
+    """A dict comes once the ranks have redistributed, so they never answer its invitation."""
+    story = Redistributions(0)
+    world, registry = story.world, story.cluster.scheduler.machine.registry
+    world.compile_s = SimpleNamespace(get=lambda *_: 5)
+    story.propose(Edition())
+    run = MovingRun(world, "run", 0, 0.1, edges=[0, 6, LENGTH])
+    story.submit_dict(100_000, priority=-1)
+    story._put(run, 8, waits=False)
+    run.redistribute([0, 3, LENGTH])
+    story.submit_dict(200_000, priority)
+    assert world.run(10, lambda: registry.run.earlier_legs)
+    story._put(run, 2, waits=True)
+    (job,) = registry.running("edge")
+    run.end(killed=False)
+    assert world.run(30, lambda: not registry.unfinished())
+    assert [(got.step, got.status) for got in story.results("total", [job])] == [(8, "ok"), (9, "ok")]
+
+
+def test_jobs_of_one_priority_start_together_after_a_long_outage_at_the_start_of_a_leg(story):
+    """One of them takes 2 s to load, so it is far from the 30 s after which a job is not waited for."""
+    run, world, registry = story.run, story.world, story.cluster.scheduler.machine.registry
+    story.submit_dict(100_000, 0)
+    story._put(run, 12, waits=True)
+    world.pipeline_load_s = _slow_to_load(registry, "100000", 2)
+    run.redistribute()
+    assert world.run(10, lambda: registry.run.earlier_legs and len(registry.own_jobs()) == 2)
+    for node in story.cluster.workers:
+        node.paused = True
+    world.run(40)
+    for node in story.cluster.workers:
+        world.resume(node)
+    story._put(run, 5, waits=True)
+    equals = list(registry.own_jobs())
+    run.end(killed=False)
+    assert world.run(30, lambda: not registry.unfinished())
+    assert [[got.status for got in story.results("total", [job])] for job in equals] == [["ok"] * 5] * 2

@@ -39,7 +39,7 @@ from tailrace.scheduler.jobs.table import NAME_TAKEN, NUMBER_TAKEN, JobTable
 from tailrace.scheduler.jobs.verdicts import FromWorker, ToRefuse, ToStart, ToWait
 
 COMPILE_WAIT_TICKS = 300
-"""The longest that a run's first step waits for a recipe to be compiled."""
+"""The longest that a run's first step waits for a recipe to be compiled, while an epoch is under way."""
 
 
 class _Offer(NamedTuple):
@@ -101,7 +101,9 @@ class Supervisor:
         self._starting: dict[str, None] = {}
         """The names of the jobs that are being compiled or loaded, or whose pipelines await their states."""
         self._wanted_since: dict[Leg, int] = {}
-        """By run id, the tick at which the run first needed a recipe. Only the present run has an entry."""
+        """By run id, `_working_ticks` when the run first needed a recipe. Only the present run has one."""
+        self._working_ticks = self._served_at = 0
+        """How many ticks have had a `serve`, and the latest of them. No job can start in the others."""
         self._room_seen: tuple[int, int] | None = None
         self._unfinished: set[int] = set()
         """At the last look: the placement's version, and the unfinished programs, apart from peeks."""
@@ -273,13 +275,16 @@ class Supervisor:
     def serve(self, placement: Placement, ticks: int) -> None:
         """Brings the records up to date, and turns one compiled recipe into a program."""
         registry = self._registry
+        self._working_ticks += ticks > self._served_at
+        self._served_at = ticks
         self._review()  # A program that has just ended may have the state that the next one needs.
         if registry.run is None or registry.run.id != placement.run:
             return
         run, awaiting = registry.run.id, self._awaiting()
         if any(version.may_grow for version in self._starting_versions()):
             is_early = any(map(self._histories.is_catching_up, awaiting))
-            self._wanted_since = {run: ticks if is_early else self._wanted_since.get(run, ticks)}
+            now = self._working_ticks
+            self._wanted_since = {run: now if is_early else self._wanted_since.get(run, now)}
         self._start_next(awaiting, placement, ticks)
         if placement.version != self._room_seen:
             unfinished = {job.id for job in registry.unfinished() if not job.is_peek}
@@ -289,24 +294,24 @@ class Supervisor:
         self._drop_orphans(placement)
         self._review()
         self._pins.advance(ticks)
-        self._hold_first_steps(registry.run, self._may_wait(ticks))
+        self._hold_first_steps(registry.run, self._may_wait())
 
-    def holds_leg(self, ticks: int) -> bool:
+    def holds_leg(self) -> bool:
         """Whether the present leg should last until a recipe has started in it. That holds up no higher job.
 
         It does not wait for a stream's readers, which may read on only once the next leg has begun.
-        Nor does it wait for a job that is invited, since ranks that have redistributed vote no more.
+        Ranks that have redistributed vote no more, so a job that is invited will not start. Nor will those
+        of its priority or below, which are in line behind it.
         """
         registry, admission = self._registry, self._registry.admission
         own = registry.own_jobs()
         highest = max((job.priority for job in own if registry.has_started(job)), default=-inf)
-        uninvited = [
-            job for job in own if not any(admission.run_state.offered_to(n.id) for n in job.pipelines)
-        ]
-        unready = Counter(admission.newcomers.unready(admission.run_state, uninvited))
+        offered = (job for job in own if any(admission.run_state.offered_to(n.id) for n in job.pipelines))
+        invited = max((job.priority for job in offered if not registry.has_started(job)), default=-inf)
+        unready = Counter(admission.newcomers.unready(admission.run_state, own))
         latest = filter(None, (record.latest for record in self._table.records.values()))
         unready -= Counter(stream.priority for stream in latest if dicts.is_unread(registry, stream))
-        return self._may_wait(ticks) and any(priority >= highest for priority in unready)
+        return self._may_wait() and any(priority >= highest and priority > invited for priority in unready)
 
     def open(self, run: Run) -> None:
         """Ends the present leg or run, and begins the next."""
@@ -458,9 +463,9 @@ class Supervisor:
         records = map(self._table.record, self._starting)
         return [version for record in records for version in record.awaiting(self._registry.run.id)]
 
-    def _may_wait(self, ticks: int) -> bool:
-        since = self._wanted_since.get(self._registry.run.id, ticks) if self._registry.run else ticks
-        return ticks - since < COMPILE_WAIT_TICKS
+    def _may_wait(self) -> bool:
+        since = self._wanted_since.get(self._registry.run.id) if self._registry.run else None
+        return since is None or self._working_ticks - since < COMPILE_WAIT_TICKS
 
     def _hold_first_steps(self, run: Run, may_wait: bool) -> None:
         """Tells admission which jobs the leg's first steps should wait for."""
@@ -514,7 +519,7 @@ class Supervisor:
                 f"{version_id} {placement.epoch} {self._table.revision}".encode()
             ).digest()
             request = Submit((int.from_bytes(digest[:8]) >> 4) + 1, version.priority, replace=True)
-            facts = FromWorker(version, offer.compiled, self._may_wait(ticks), on_their_way)
+            facts = FromWorker(version, offer.compiled, self._may_wait(), on_their_way)
             verdict = verdicts.decide(registry, placement, request, offer.packed, facts)
             if isinstance(verdict, ToWait):
                 continue
