@@ -90,7 +90,7 @@ A run in between found two more bugs: [a link's test that passed wrongly](bugs/1
 - The generator's seed 7005, with `maintenance` and `faults`, never recalled a worker. An old report of silences had come late, and a worker that waits for its epoch sends no newer one. The scheduler now ignores such reports.
 - A machine that the second copies needed came back early, but one of its workers still reported a silence. That one then sat out its whole hold, since nothing needed it any more. An early return now ends the holds of the whole machine.
 - In the `maintenance` seed 1800326, copies stayed on one machine for 2 s after there was room to move them apart, because that move waited for the epoch to settle. It no longer does.
-  The seed still fails: its check comes 0.2 s before the plan finds that room. We did not trace whether the plan or the check is wrong.
+  The seed still failed, 0.2 s before the plan found that room. That was [the check's mistake](bugs/11202-the-check-of-machines-forgets-coming-steps.md).
 
 ## What it costs
 

@@ -3,6 +3,8 @@
 What is needed is taken from the schedulers and the coordinators, and never from the worker that drops it.
 """
 
+from itertools import product
+
 from tailrace.bridge.state_machine import Rank
 from tailrace.client.status.survey import degradation_of
 from tailrace.protocol.control import memory
@@ -96,7 +98,21 @@ class LastCopies:
         others = [member for member in store.view.placement.members if member.machine != store.member.machine]
         room_bytes = sum(memory.divide(other.memory_limit_bytes).data_bytes for other in others)
         said = degradation_of(store.view.placement, store.view.run_state)
-        return sum(needed.values()) > room_bytes and "have too little memory" in said
+        total_bytes = sum(needed.values()) + self._coming_bytes(needed)
+        return total_bytes > room_bytes and "have too little memory" in said
+
+    def _coming_bytes(self, held):
+        """What the ranks have yet to send of the admitted steps, which can no longer be refused.
+
+        A rank's piece counts as large as its latest one for the same readers.
+        """
+        total_bytes = 0
+        for step, rank in product({step for _, step in self._leases}, {key.partition for key in held}):
+            own = [key for key in held if key.partition == rank]
+            alike = [key for key in own if any((reader, step) in self._leases for reader in key.readers)]
+            if alike and (latest := max(key.step for key in alike)) < step:
+                total_bytes += sum(held[key] for key in alike if key.step == latest)
+        return total_bytes
 
     def _check_exit(self, store):
         self._retired.add(store)

@@ -5,12 +5,16 @@ from functools import partial
 import pytest
 
 from tailrace.client.status.survey import degradation_of, state_of
-from tailrace.protocol.wire.messages import Probe
+from tailrace.protocol.wire.messages import Kind, Probe
+from tailrace.scheduler.flow.ledger import Ledger
 from tests.simulated.campaign import Campaign, Run
+from tests.simulated.invariants import Invariants
 from tests.simulated.jobs.test_neighbours import data_room
 from tests.simulated.scenario import MACHINE_BYTES, Cluster
 from tests.simulated.story import SIZE, Story
 from tests.simulated.world import both_ways
+
+LARGE_ROOM_BYTES = 10_000
 
 
 def status(story):
@@ -197,3 +201,46 @@ def test_a_waiting_recipes_states_go_only_to_a_machine_that_has_room_for_them(mo
         world.run(5)
     assert "small" in {member.machine for member in campaign.placement.members}
     assert status(campaign)[0] == state
+
+
+def held_bytes(story):
+    items = (item for node in story.cluster.workers for item in node.machine._replicas.items.items())
+    return sum({key: len(item.payload) for key, item in items if key.kind is Kind.PIECE}.values())
+
+
+def add_a_machine_beside_a_backlog(room_bytes):
+    """An analysis hangs, and the ranks have yet to put most admitted steps. Returns the violations too."""
+    story = Story(workers=2, machines=1, waits=True)
+    invariants = Invariants(story.cluster, story.simulation, storm=False, may_outgrow_cover=True)
+    story.world.hung.add(100)
+    story.world.run(1.5)
+    story.simulation.halted = set(range(SIZE))
+    story.world.run(2)
+    story.cluster.add_worker(MACHINE_BYTES * room_bytes // LARGE_ROOM_BYTES, "small")
+    assert story.world.run(10, lambda: len(story.scheduler.placement.members) == 3)
+    story.world.run(2)
+    invariants.last_copies.check_machines()
+    return story, invariants.violations
+
+
+def test_copies_stay_together_if_another_machine_lacks_room_only_for_the_coming_steps():
+    with data_room(LARGE_ROOM_BYTES):
+        story, violations = add_a_machine_beside_a_backlog(room_bytes := 3000)
+        assert held_bytes(story) < room_bytes and violations == []
+        assert status(story)[1].endswith("have too little memory")
+        story.simulation.go_on()
+        assert story.world.run(20, lambda: held_bytes(story) > room_bytes)
+
+
+def _twice_the_backlog(ledger, run_state, backlog=Ledger.backlog):
+    return 2 * backlog(ledger, run_state)
+
+
+@pytest.mark.parametrize("is_planted", [False, True])
+def test_the_check_of_machines_finds_a_plan_that_gives_up_too_soon(monkeypatch, is_planted):
+    if is_planted:
+        monkeypatch.setattr(Ledger, "backlog", _twice_the_backlog)
+    with data_room(LARGE_ROOM_BYTES):
+        story, violations = add_a_machine_beside_a_backlog(4500)
+    assert status(story)[1].endswith("have too little memory") == is_planted
+    assert {violation.promise for violation in violations} == ({"saved"} if is_planted else set())
