@@ -103,3 +103,11 @@ Sixteen of the 31 ran side by side with fresh seeds, at a load of up to 123 on 3
 The check peeks once a step is accepted, and a higher job alone can bring that about. So the lower job that lends the state was probably still starting, which a peek waits out only after a redistribution. That is from reading, and is not proved.
 
 The search for a planted bug in `test_the_seeds_catch_a_scheduler_that_does_not_wait_for_silent_workers` reached pytest's 300 s once, because its first seed no longer showed the bug. It now begins at one that does, and has time for all 400.
+
+## After the refused hand-in of `ceb5a862`
+
+`test_a_recipe_without_a_directory_starts_afresh_says_so_and_gives_way_to_a_submit` waited in vain for the last step that any rank held to be accepted by the new cluster.
+The same story failed in 2 of 45 runs on busy cores. Both times rank 0 held two steps more than rank 1, which had skipped them, so the new cluster rightly skipped them too. Each rank promises steps ahead by itself.
+The test now demands that the last step which both ranks hold is accepted, and that any later one ends as `skipped`. Its wait for ten skipped steps looked at rank 0 alone, and now looks at both.
+
+With rank 1's promises ahead switched off, the ranks differ far more often. The old test then failed in 2 of 6 runs, and one of those failures was the product's: [11500](11500-a-new-cluster-counts-accepted-steps-as-skipped.md).

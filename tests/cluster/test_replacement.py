@@ -93,7 +93,8 @@ class Simulation(threading.Thread):
         first = len(self.receipts)
         eventually(
             lambda: (
-                len(self.receipts) > first + 10 and all(n.status == "skipped" for n, _ in self.receipts[-10:])
+                len(self.receipts) > first + 10
+                and all(n.status == "skipped" for own in self.receipts[-10:] for n in own)
             )
         )
 
@@ -273,9 +274,13 @@ def test_a_recipe_without_a_directory_starts_afresh_says_so_and_gives_way_to_a_s
         cluster.kill()
         simulation.await_skip()
         held = simulation.steps("pending")
+        # Each rank promises steps ahead by itself, so one may hold a few that the other has skipped.
+        whole = max(set(held).difference(simulation.steps("skipped")))
         stack.enter_context(Allocation(path))
         first = reader.await_values(runs=2)[0]
-        eventually(lambda: held[-1] in simulation.steps("accepted"))
+        eventually(lambda: whole in simulation.steps("accepted"))
+        eventually(lambda: not set(simulation.steps("pending")).intersection(range(whole, held[-1] + 1)))
+        assert not set(simulation.steps("accepted")).intersection(range(whole + 1, held[-1] + 1))
         assert first.since == first.step > before[-1].step
         assert "starts afresh" in first.reason
         assert run("submit", path, tmp_path / "edge.py", "--priority", 3)[0] == 0

@@ -95,3 +95,22 @@ def test_a_job_that_reads_other_columns_gets_none_of_those_particles():
         story, pending = in_a_new_cluster()
         assert min(values_until_live(story, "fast")) > pending[-1]
     assert not set(pending) & set(steps_with(story, "accepted"))
+
+
+def test_the_new_cluster_counts_the_steps_that_only_some_ranks_know_to_be_accepted():
+    story = Story()
+    world, cluster = story.world, story.cluster
+
+    def is_first_rank_behind():
+        first, *others = map(len, by_rank(story, "accepted"))
+        return first < max(others)
+
+    assert world.run(LONG_S, is_first_rank_behind)
+    for node in [cluster.scheduler, *cluster.workers]:
+        world.lose_power(node)
+    cluster.restart_scheduler(lost_timeout_ticks=160)
+    cluster.add_worker()
+    assert world.run(LONG_S, lambda: cluster.scheduler.machine.placement.run)
+    assert is_first_rank_behind()
+    accepted = set.union(*by_rank(story, "accepted"))
+    assert cluster.scheduler.machine.registry.run.counts_before.accepted == len(accepted)

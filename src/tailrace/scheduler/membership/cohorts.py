@@ -177,6 +177,6 @@ def make_run(ordered: list[Join]) -> Run | Wait:
         faults=None if faults is None else faults | faults_of(layouts),
         steering=ordered[0].steering,
         listener=ordered[0].listener,
-        accepted_before=ordered[0].accepted,
+        accepted_before=max(join.accepted for join in ordered),  # Some ranks hear a verdict late.
         is_paced=ordered[0].is_paced,
     )
