@@ -116,7 +116,7 @@ This page is generated. [The README](README.md) explains it.
 | [10600](10600-a-cut-off-machine-stays-home.md) | In a full pool, a machine that is cut off stays its members' home | lost |
 | [10700](10700-full-cores-crowd-the-ranks-onto-few-workers.md) | On full cores, the ranks crowd onto ever fewer workers | stops |
 
-## Fixed: 1404
+## Fixed: 1405
 
 | Number | Bug | Harm |
 |---|---|---|
@@ -1523,6 +1523,7 @@ This page is generated. [The README](README.md) explains it.
 | [11200](11200-a-leg-waits-for-jobs-in-line.md) | A leg waits 30 s for recipes that are in line behind an invited job | promise |
 | [11201](11201-an-outage-uses-up-the-wait-for-equals.md) | An outage at the start of a leg uses up the wait for equal jobs | promise |
 | [11202](11202-the-check-of-machines-forgets-coming-steps.md) | The simulator's check of machines forgets the admitted steps that are yet to be put | none |
+| [11203](11203-an-agreed-invitation-leaves-its-tiles-off-the-books.md) | An invitation that is agreed to and passed over leaves its tiles off the books | promise |
 | [11500](11500-a-new-cluster-counts-accepted-steps-as-skipped.md) | A new cluster counts a few accepted steps as skipped | wrong |
 
 ## Intended: 1

@@ -219,3 +219,24 @@ def test_a_rank_is_told_of_the_largest_blocks_on_its_machine():
     sessions = [node.machine.session for node in Story().simulation.nodes]
     own, most = zip(*(session.assignment.block_bytes for session in sessions), strict=True)
     assert len(set(own)) > 1 and list(most) == [max(own[rank // 3 * 3 :][:3]) for rank in range(SIZE)]
+
+
+def test_the_books_count_the_tiles_of_an_invitation_that_is_agreed_to_and_then_passed_over(monkeypatch):
+    """That happens if the job's equals are promised later steps meanwhile. The new job is then cancelled."""
+    start_job = leases.start_job
+    monkeypatch.setattr(leases, "start_job", lambda *arguments: start_job(*arguments[:4]))
+    story = Story(analysis="second")
+    invariants = Invariants(story.cluster, story.simulation, storm=False)
+    story.world.hung.add(100)
+    story.simulation.halted = set(range(SIZE))  # So the first invitation is agreed to.
+    story.submit(200, "total")
+    assert story.world.run(5, lambda: 200 in story.cursors)
+    story.simulation.go_on()
+    first = story.cursors[200].first
+    assert story.world.run(30, lambda: story.simulation.position >= first)
+    story.cancel(200)
+    story.simulation.last_step = story.simulation.position  # The coming steps would hide a lack in the books.
+    story.world.run(3)
+    held = [key for node in story.cluster.workers for key in node.machine._replicas.items]
+    assert any(key.readers == (100, 200) and key.step < first for key in held)
+    assert invariants.violations == []

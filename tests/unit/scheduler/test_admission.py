@@ -28,6 +28,9 @@ class AmpleLedger:
     def lend(self, step, pipelines, extra_steps=0):
         return True
 
+    def forget_old_cuts(self, run_state):
+        self.offers_seen = run_state.schedule.offers
+
 
 class Driven:
     """Jobs that have started at step 0, with four buffers in each rank.
@@ -518,3 +521,8 @@ def test_the_list_of_reasons_is_bounded_and_still_covers_every_skipped_step():
     for step in range(20):
         noted = skips.with_skip(noted, Skip(step, step + 1, f"reason {step // 2}"), most=3)
     assert noted == [Skip(0, 16, "reason 1"), Skip(16, 18, "reason 8"), Skip(18, 20, "reason 9")]
+
+
+def test_the_ledger_sees_each_offer_before_the_report_with_its_verdict():
+    driven = Driven(job(10))
+    assert driven.schedule.offers and driven.admission.ledger.offers_seen == driven.schedule.offers

@@ -200,7 +200,8 @@ class Model:
             self.check()
 
 
-def test_a_step_costs_the_tile_that_it_shares_with_a_later_job_whose_offer_was_declined():
+@pytest.mark.parametrize("ends_at_once", [False, True])
+def test_a_step_costs_the_tile_that_it_shares_with_a_later_job_whose_offer_was_declined(ends_at_once):
     def reading_up_to(stop):
         return reading(reads={n: [Read("x", ((n, n + 1, 1), (0, stop, 1)))] for n in range(RANKS)})
 
@@ -211,7 +212,12 @@ def test_a_step_costs_the_tile_that_it_shares_with_a_later_job_whose_offer_was_d
     model.admit([reading_up_to(PIECE_BYTES * 3 // 4)], 0)
     _, later = model.claims
     run_state = model.run_state
-    model.ledger.settle(replace(run_state, schedule=replace(run_state.schedule, declined={0: [later]})))
+    declined = replace(run_state, schedule=replace(run_state.schedule, declined={0: [later]}))
+    if ends_at_once:
+        plan = memory_plan.plan(model.placement, Demand(RUN, [model.claims[first]]))
+        model.ledger.adopt(plan.reservations, [model.jobs[first]], set(), declined)
+    else:
+        model.ledger.settle(declined)
     clauses = list(model.claims.values())
     (shared,) = cut(clauses, 0)
     assert shared.readers == (first, later)

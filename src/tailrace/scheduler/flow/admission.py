@@ -361,6 +361,7 @@ class Admission:
             self._steps.add(offer)
         schedule = self._steps.written_into(self.run_state.schedule)
         self._run_state = replace(self.run_state, schedule=schedule, next_offer=offering.next_id)
+        self.ledger.forget_old_cuts(self.run_state)
 
     def _suspend(self, hung: Collection[int]) -> None:
         if self._is_paced:  # Such a run waits for its highest priority, so nobody there skips a step.

@@ -58,6 +58,7 @@ class Ledger:
     ) -> None:
         """Takes a new plan for these running jobs. The `newcomers` need room that they never had."""
         if self._plan:
+            self.forget_old_cuts(run_state)  # The new plan may lack the job that a step was cut again for.
             holders: dict[int, list[int]] = {}
             for pipeline in self._plan.demand.pipelines:
                 for step in run_state.steps_of(pipeline):
@@ -76,11 +77,7 @@ class Ledger:
 
     def settle(self, run_state: RunState, hung: Set[int] = frozenset()) -> None:
         """Gives the waiting jobs their reservations as far as those are free, the highest priority first."""
-        self._cut_for = {
-            step: old
-            for step, old in self._cut_for.items()
-            if not (run_state.schedule.is_expired(step) or self._is_cut_again(step, run_state))
-        }
+        self.forget_old_cuts(run_state)
         for job in sorted(
             self.waiting, key=lambda job: (-self._jobs[job].priority, self._jobs[job].revision)
         ):
@@ -134,14 +131,22 @@ class Ledger:
         demands |= {self._cut_for[step] for step in steps & self._cut_for.keys()}
         return as_pieces(np.max([demand.pinned_by(pipelines) for demand in demands], axis=0))
 
-    def _is_cut_again(self, step: int, run_state: RunState) -> bool:
-        """Whether ranks have cut the step for a later pipeline too. Those tiles outlast its lease.
+    def forget_old_cuts(self, run_state: RunState) -> None:
+        """It has to see each new offer, since an invitation that is agreed to may leave no trace."""
+        self._cut_for = {
+            step: old
+            for step, old in self._cut_for.items()
+            if not (run_state.schedule.is_expired(step) or self._is_cut_again(step, run_state))
+        }
 
-        A rank that has voted yes has done so even if the offer is declined.
+    def _is_cut_again(self, step: int, run_state: RunState) -> bool:
+        """Whether ranks may have cut the step for a later pipeline too. Those tiles outlast its lease.
+
+        A rank that has voted yes has done so even if the offer is declined, or the job starts after it.
         """
         later = self._plan.demand.pipelines - self._cut_for[step].pipelines if self._plan else set()
-        is_leased = any(step in run_state.cursors[n].leased for n in later if n in run_state.cursors)
-        return is_leased or not later.isdisjoint(run_state.schedule.declined.get(step, ()))
+        is_held = any(step in run_state.steps_of(pipeline) for pipeline in later)
+        return is_held or not later.isdisjoint(run_state.schedule.declined.get(step, ()))
 
     def _demand_of(self, step: int, pipelines: Collection[int]) -> Tiling:
         """The demand that prices a step for these pipelines. One that they joined later is cut again."""
