@@ -150,7 +150,7 @@ def job_spec(size, names):
         "rare": (x[1::3] * mesh).sum(axis=1),
         "gathered": x,
         "corner": x[:, :1].sum(axis=1),
-        "second": x[:, 1:2].sum(axis=1),
+        "pair": x[:, :2].sum(axis=1),
         "recent": abs(x.window(8)).sum(axis=(1, 2)),
         "salted": x.map_blocks(_salted, dtype="int64").sum(axis=1),
     }

@@ -225,7 +225,7 @@ def test_the_books_count_the_tiles_of_an_invitation_that_is_agreed_to_and_then_p
     """That happens if the job's equals are promised later steps meanwhile. The new job is then cancelled."""
     start_job = leases.start_job
     monkeypatch.setattr(leases, "start_job", lambda *arguments: start_job(*arguments[:4]))
-    story = Story(analysis="second")
+    story = Story(analysis="pair")
     invariants = Invariants(story.cluster, story.simulation, storm=False)
     story.world.hung.add(100)
     story.simulation.halted = set(range(SIZE))  # So the first invitation is agreed to.
