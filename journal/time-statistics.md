@@ -88,6 +88,54 @@ I first expected the batches' own shape to show bursts, which would have needed 
 Of the 16 series with very rare pulses that stopped, 14 had had no pulse yet, which no rule can foresee. The other two were covered.
 The one stop in a blow-up is of a series that had converged 950 steps before it began, on a step that noise kept within four standard deviations.
 
+## Skewed series and growing waves
+
+A tester then found [11300](bugs/11300-errors-of-skewed-series-cover-too-seldom.md) and [11301](bugs/11301-a-growing-wave-passes-for-convergence.md).
+If N like bursts make up the variance, the excess kurtosis is the independent samples over N, and one burst has moved the mean by the standard error over √N. That share is also about the skewness of the mean. Call it a. The rule of ten bursts keeps it under 0.32.
+
+The options were tried in a NumPy model, with 2,000 series of 16,000 steps for each of eight families. These are the percent covered at the first error. A log-normal family is named by the standard deviation of its logarithm.
+
+| Option | 1, correlated | 1.5, correlated | 1.5, white | 2, white | Median stop at 5% for the first |
+|---|---|---|---|---|---|
+| As before | 94 | 89 | 88 | 76 | 3,942 |
+| Wait for 20 bursts | 94 | 91 | 89 | 76 | 4,096 |
+| Wait for 40 | 95 | 86 | 91 | 72 | 7,168 |
+| The kurtosis widens the margin for the batches' variance | 95 | 92 | 90 | 79 | 4,352 |
+| The score interval, a + √(1 + a²), which is about one more burst | 97 | 95 | 94 | 84 | 5,896 |
+| The same with 2a, which is about two more | 99 | 97 | 97 | 91 | 7,682 |
+
+I expected that waiting for more bursts would do. It does not, since the series that pass such a test first are those whose large bursts are still to come.
+Theory asks for one burst if the skewness is known. But a lull hides the kurtosis too, and a false stop costs more than a late one. So the factor is 1 + 2a, a little less than the last row's.
+
+For a growing wave, a rule by records was weighed on paper: no error while the farthest step so far lies in the last batch. It needs no threshold. But it would leave 4% of all stationary cells without an error for ever, so a stop on a whole profile would never fire.
+The recent variance was built instead, since its false alarms die out as the run goes on.
+
+[A third script](time-statistics-skewed.py) ran the real code on new families, with 600 series of 9,000 steps each. These are the percent covered, and the median step of the stop.
+
+| Family | At the first error, before | Now | At a stop at 10%, before | Now |
+|---|---|---|---|---|
+| Weibull, shape 0.5 | 91 | 99 | 94 at 1,751 | 99 at 3,456 |
+| Pareto, index 2.5 | 92 | 99 | 92 at 1,212 | 99 at 1,216 |
+| Pareto, index 1.8 | 79 | 94 | 79 at 739 | 94 at 944 |
+| gamma, shape 0.2 | 95 | 98 | 96 at 640 | 99 at 1,024 |
+| fourth power | 88 | 97 | 97 at 2,560 | 99 at 4,864 |
+| product of two energies | 89 | 95 | 94 at 1,806 | 98 at 3,652 |
+| log-normal dips | 90 | 98 | 90 at 1,856 | 98 at 1,933 |
+| Weibull pulses | 93 | 98 | 93 at 2,176 | 98 at 3,036 |
+| changing amplitude | 96 | 99 | 96 at 256 | 99 at 286 |
+
+At a stop at 5% they are covered at 95 to 99%, although for four of them fewer than half stop within the run.
+
+| Growing wave | Series that first stop once it has shown, before | Now |
+|---|---|---|
+| clean | 518 | 0 |
+| clean and slow | 413 | 0 |
+| growing as a power | 595 | 0 |
+| fast, out of noise | 60 | 0 |
+| slow, out of noise | 573 | 0 |
+
+The second script's families are covered at 93 to 100%, but for the very rare pulses, and its growths are as before. The normal ones stop at most 4% later. Rare equal pulses stop at step 6,193 in place of 3,852, and only 38% of the log-normal pulses stop within the run, in place of 88%.
+
 ## The state
 
 It keeps the mean up to the end of each batch, and not the batches' own means. Merging in pairs is then taking every second entry, and an interval that holds several ends needs no special case.

@@ -38,8 +38,13 @@ LEAST_BURSTS = 10
 """Nor while the variance rests on fewer bursts. Their number is the independent samples over the kurtosis."""
 MOST_DEVIATIONS = 4
 """Nor on a step that lies more standard deviations from the mean, since a growth may have begun."""
+MOST_RECENT_VARIANCE = 1.5
+"""Nor while the latest steps scatter this many times as much as all, since a growing wave passes the mean."""
 ROUNDING = 1e-13
 """Nor while the series has been constant: its standard deviation is this share of the mean, or less."""
+MISSED_BURSTS = 2
+"""A stop picks a lull, in which mean and variance are low together. The error allows for further bursts."""
+NORMAL_KURTOSIS = 3
 TILE_ELEMENTS = 1 << 13
 """The temporaries of a tile stay in a core's own cache."""
 DOUBLE = np.dtype(np.float64)
@@ -61,6 +66,8 @@ class _State(NamedTuple):
     """The whole batches' variance, times the duration of one. It is NaN if they are too few or too alike."""
     kurtosis: Expression
     """Each step counts by its distance from the mean of its time. States of Tailrace 0.8.0 lack this."""
+    recent: Expression
+    """The mean of `_excursion` over about the last sixteenth of the time. Those states lack this too."""
 
 
 class _Batching(NamedTuple):
@@ -86,13 +93,13 @@ def time_statistics(
     steps = averages.steps_to_average("time_statistics", x, where, version)
     scanned = built_in_scan(_advance, _initial, (steps[0].rewritten(_on_a_grid), *steps[1:]))
     mark_optional(scanned.step, "kurtosis", first=_State._fields.index("kurtosis"))
-    mean, variance, spread, duration, margin = (scanned[number] for number in range(5))
-    for own in mean, variance, spread:
+    mean, variance, spread, error, duration = (scanned[number] for number in range(5))
+    for own in mean, variance, spread, error:
         own.place_on_cells_of(x)
     fields: dict[str, Any] = {
         "mean": mean,
         "variance": variance,
-        "error": np.sqrt(spread * margin / duration),
+        "error": error,
         "correlation_time": spread / (2 * variance),
     }
     labelled = {
@@ -114,8 +121,7 @@ def _initial(first: tuple[Expression, ...]) -> _State:
         Initial.of(np.zeros(2)),
         *map(zeros, (Chunking.of(step), wide, real)),
         zeros(Chunking.of_rows([MOST_BATCHES], wide.dtype, step.edges)),
-        zeros(real),
-        zeros(real),
+        *map(zeros, (real, real, real)),
     )
     return _State(*state)
 
@@ -146,12 +152,12 @@ def _advance(state: _State, now: tuple[Expression, ...]) -> tuple[_State, tuple[
         means_at_ends,
         updated(_next_spread, state.spread, state.spread, means_at_ends, batching),
         updated(_next_kurtosis, state.kurtosis, state.kurtosis, state.variance, variance, excursion, share),
+        updated(_next_recent, state.recent, state.recent, excursion, share),
     )
-    moments = mean, variance, after.kurtosis, excursion
+    moments = mean, variance, after.kurtosis, excursion, after.recent
     spread = updated(_trusted_spread, after.spread, after.spread, means_at_ends, *moments, interval, batching)
-    number = Chunking((), DOUBLE)
-    numbers = mapped(_duration, interval, like=number), mapped(_margin, batching, like=number)
-    return after, (mean, variance, spread, *numbers)
+    error = updated(_error, spread, spread, variance, after.kurtosis, interval, batching)
+    return after, (mean, variance, spread, error, mapped(_duration, interval, like=Chunking((), DOUBLE)))
 
 
 def _next_batching(stored: Array, interval: Interval) -> _Batching:
@@ -173,11 +179,6 @@ def _to_store(batching: _Batching) -> Array:
 
 def _duration(interval: Interval) -> Array:
     return np.array(interval.duration)
-
-
-def _margin(batching: _Batching) -> Array:
-    """A stop picks a moment when the batches' variance is low by chance, so the error allows for that."""
-    return np.array(1 / (1 - math.sqrt(2 / (max(batching.whole, LEAST_BATCHES) - 1))))
 
 
 def _next_mean(mean: Array, previous: Array, step: Array, share: float | None) -> Array:
@@ -234,6 +235,13 @@ def _next_kurtosis(
     return np.asarray(earlier + share * _squared(excursion))
 
 
+def _next_recent(recent: Array, excursion: Array, share: float | None) -> Array:
+    if not (share and share > 0):
+        return recent
+    weight = LEAST_BATCHES * share
+    return excursion if weight >= 1 else np.asarray(recent + weight * (excursion - recent))
+
+
 def _with_new_ends(
     means: Rows | Array, mean: Array, previous: Array, step: Array, batching: _Batching
 ) -> Rows | Array:
@@ -281,6 +289,7 @@ def _trusted_spread(
     variance: Array,
     kurtosis: Array,
     excursion: Array,
+    recent: Array,
     interval: Interval,
     batching: _Batching,
 ) -> Array:
@@ -295,5 +304,20 @@ def _trusted_spread(
         & (CORRELATION_TIMES * correlation_time <= batching.duration)
         & (LEAST_BURSTS * kurtosis * 2 * correlation_time <= interval.duration)
         & (excursion <= MOST_DEVIATIONS**2)
+        & (recent <= MOST_RECENT_VARIANCE)
     )
     return np.where(is_trusted, spread, np.nan)
+
+
+def _error(spread: Array, variance: Array, kurtosis: Array, interval: Interval, batching: _Batching) -> Array:
+    """A stop picks a moment when the batches' variance is low by chance, so the error allows for that.
+
+    If N like bursts make up the variance, the excess kurtosis is the independent samples over N.
+    Each of them has then moved the mean by its standard error over the root of N.
+    """
+    if batching.whole < LEAST_BATCHES:
+        return spread
+    squared = spread / interval.duration
+    burst = np.sqrt(np.maximum(kurtosis - NORMAL_KURTOSIS, 0) * _ratio(squared, variance))
+    margin = 1 / (1 - math.sqrt(2 / (batching.whole - 1)))
+    return np.asarray(np.sqrt(margin * squared) * (1 + MISSED_BURSTS * burst))

@@ -74,10 +74,13 @@ def test_statistics_without_a_kurtosis_resume_and_keep_one_from_then_on(cluster,
     simulate(cluster.address, job, range(LONG_RUN, 180), [0, 5, 17, 24], field=bursts)
     results = simulate(cluster.address, job, range(180, 200), [0, 4, 24], field=bursts)
     job.cancel()
-    for name, own in results.items():
+    for own in results.values():
         assert [(result.since, without_parent(result.reason)) for result in own] == [(0, "")] * 20
-        np.testing.assert_equal(own[-1].value, unbroken[name][-1].value)
-    error = results["part"][-1].value
+    whole, error = results["whole"][-1].value, results["part"][-1].value
+    # Only the allowance for bursts rests on the kurtosis, which lacks the sample's steps.
+    np.testing.assert_equal(whole | {"error": 0}, unbroken["whole"][-1].value | {"error": 0})
+    np.testing.assert_allclose(whole["error"], unbroken["whole"][-1].value["error"], 0.1)
+    np.testing.assert_allclose(error, unbroken["part"][-1].value, 0.1)
     assert np.isnan(error[1]) and np.isfinite(error[0])
 
 

@@ -101,6 +101,26 @@ def test_no_stop_fires_once_a_growth_has_shown(rate):
     assert not is_stop[growth[:, 0] > 0.8].any()
 
 
+def test_a_growing_wave_has_no_error_even_as_it_passes_the_mean():
+    rng, steps = np.random.default_rng(0), np.arange(600.0)[:, None]
+    waves = 1e-6 * np.sin(2 * np.pi * (steps / rng.uniform(3, 30, 100) + rng.random(100)))
+    _, error, _ = stops(1 + np.hstack([waves, waves * np.exp(steps / rng.uniform(20, 100, 100))]))
+    assert np.isfinite(error[-1, :100]).mean() > 0.5
+    assert np.isnan(error[:, 100:]).all()
+
+
+@pytest.mark.parametrize(
+    "width",
+    [1.5, pytest.param(2, marks=pytest.mark.xfail(strict=True, raises=AssertionError, reason="bug 11300"))],
+)
+def test_two_errors_cover_the_truth_at_the_stops_of_a_skewed_series(width):
+    """The run is short, so the series that happen to be in a lull are the likeliest to stop."""
+    mean, error, _ = stops(np.random.default_rng(0).lognormal(-(width**2) / 2, width, (1000, 2000)))
+    is_stop = error < 0.2 * mean
+    first = is_stop & (is_stop.cumsum(axis=0) == 1)
+    assert first.sum() > 500 and (abs(mean - 1) < 2 * error)[first].mean() > 0.9
+
+
 def test_the_error_covers_what_the_open_batch_has_added():
     """The batch that ends at step 1,024 is the last whole one. The level then rises by two deviations."""
     x = np.random.default_rng(0).normal(size=(1080, 300)) + 2 * (np.arange(1080) > 1024)[:, None]
@@ -111,8 +131,8 @@ def test_the_error_covers_what_the_open_batch_has_added():
 
 @pytest.mark.slow
 def test_two_errors_cover_the_truth_at_the_stops_of_a_bursty_series():
-    rng, steps = np.random.default_rng(0), np.arange(5000.0)
-    bursts = scipy.signal.lfilter([0.5], [1, -0.5], (rng.random((5000, 400)) < 0.01) * 100, axis=0)
+    rng, steps = np.random.default_rng(0), np.arange(8000.0)
+    bursts = scipy.signal.lfilter([0.5], [1, -0.5], (rng.random((8000, 400)) < 0.01) * 100, axis=0)
     mean, error, is_stop = stops(0.8 + 0.2 * correlated(rng, steps, 20.0, 400) + 0.2 * bursts)
     first = is_stop & (is_stop.cumsum(axis=0) == 1)
     assert first.sum() > 300 and (abs(mean - 1) < 2 * error)[first].mean() > 0.9
