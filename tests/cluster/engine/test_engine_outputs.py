@@ -221,6 +221,29 @@ print(rank, len(signals))
     assert sorted(ended.stdout.splitlines()) == [f"0 {signals}", "1 0"], ended.stderr
 
 
+@pytest.mark.parametrize(("output", "found"), [("", [0, 100]), ("one", [0, 100, 1, 100, 2, 100])])
+def test_an_append_to_a_file_that_was_left_needs_a_stated_output(output, found, launch, client):
+    with submitted(client, peaks, f"left-file-{output}") as job:
+        ended = launch(WRITE + IN_TURNS.replace('new_io("other")', "io"), 2, Output=output)
+        assert values(published(job.latest())["peak"]) == found
+        assert job.latest().ending == ("unconfirmed" if output else "aborted")
+    assert ended.returncode == 0 and ended.stderr.count("may be two outputs") == (0 if output else 2)
+
+
+@pytest.mark.parametrize("files", [[[0, 1, 2], [1, 2], [1, 2]], [[0], [1], [1]]], ids=str)
+def test_a_program_that_changes_its_first_step_is_refused_if_it_repeats_one(files, launch, client):
+    program = f"""
+for steps in {files}:
+    io.set_parameter("FirstStep", str(steps[0]))
+    with adios2.Stream(io, "unused", "w") as stream:
+        for step in steps:
+            write(stream, step)
+"""
+    with submitted(client, peaks, f"repeated-{len(files[0])}"):
+        ended = launch(WRITE + program, 2)
+    assert ended.returncode == 0 and ended.stderr.count("FirstStep is still 1") == 2
+
+
 @pytest.mark.xfail(strict=True, raises=AssertionError, reason="bug 8610")
 def test_two_files_that_one_io_appends_to_in_turns_are_not_one_run(launch, client):
     with submitted(client, peaks, "one-io-in-turns") as job:
@@ -229,9 +252,9 @@ def test_two_files_that_one_io_appends_to_in_turns_are_not_one_run(launch, clien
 
 
 @pytest.mark.xfail(strict=True, raises=AssertionError, reason="bug 8611")
-def test_a_second_rollback_to_the_same_step_is_believed(launch, client):
+def test_a_rollback_to_a_first_step_that_has_never_changed_is_believed(launch, client):
     program = """
-for steps in [0, 1, 2], [1, 2], [1, 2]:
+for steps in [1, 2], [1, 2]:
     io.set_parameter("FirstStep", str(steps[0]))
     with adios2.Stream(io, "unused", "w") as stream:
         for step in steps:

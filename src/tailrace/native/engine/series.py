@@ -9,6 +9,7 @@ from typing import NamedTuple
 from tailrace.bridge import exits
 from tailrace.native.engine import endings, openpmd, plain
 from tailrace.native.engine.feed import Feed
+from tailrace.native.engine.files import FileSequence
 from tailrace.native.engine.settings import Settings
 from tailrace.native.engine.steps import AdiosStep, AdiosVariable, SortedStep, without_iteration
 
@@ -32,7 +33,8 @@ class OutputSeries:
         self.is_dropped = False
         """Whether an error has ended the live output for good, while the simulation goes on."""
         self._report = report
-        self._file = ""
+        self._file, self._appends = "", False
+        self._files = FileSequence()
         self._left_over: dict[str, AdiosVariable] = {}
         """The static arrays of its last run, for a run that appends to the same file."""
         self._next_number: int | None = None
@@ -58,8 +60,11 @@ class OutputSeries:
 
     def goes_on_with(self, settings: Settings) -> bool:
         """Whether a file with these settings has the next step, and states no other."""
-        next_number = self.feed.bridge.position if self.feed else self._next_number
-        return settings.first_step in (None, self.settings.first_step, next_number)
+        return settings.first_step in (None, self.settings.first_step, self._position)
+
+    @property
+    def _position(self) -> int | None:
+        return self.feed.bridge.position if self.feed else self._next_number
 
     def note_file(self, settings: Settings, path: str, appends: bool) -> None:
         """Says which file the next output belongs to. The path is empty if it is unknown."""
@@ -68,7 +73,7 @@ class OutputSeries:
             self._next_number = None
         if not (appends and path and path == self._file):
             self._left_over = {}
-        self.settings, self._file = settings, path
+        self.settings, self._file, self._appends = settings, path, appends
 
     def take(self, output: AdiosStep, source: StepSource, is_begun: bool, is_blank: bool) -> bool:
         """Returns whether the output was a step. A blank one is a file without a step or a put."""
@@ -124,7 +129,8 @@ class OutputSeries:
             self._blank = output
             return False
         if self.source and self.source.output != source.output:
-            self._next_number = None
+            self._next_number, self._files = None, FileSequence()
+        self._files.add_step(settings, self._file, self._appends, settings.first_number(None, self._position))
         self.source = source
         step, blank, self._blank = plain.read_step(output, settings), self._blank, None
         passes_over = bool(blank and (self._uses_steps or step.fields))
