@@ -1,6 +1,7 @@
 """Checks the other files that hold an HDF5 array's values. The library reads what they lack as a fill."""
 
 import os
+import posixpath
 from contextlib import ExitStack
 from importlib.util import find_spec
 from math import prod
@@ -9,6 +10,7 @@ from typing import Any
 
 import numpy as np
 
+from tailrace.datasets import netcdf
 from tailrace.datasets.groups import HDF5_ERRORS
 
 
@@ -18,12 +20,18 @@ def require_whole(array: Any) -> None:
     # With NaN for a fill value, the library itself marks what is missing.
     if array.is_virtual and not (array.dtype.kind in "fc" and np.isnan(array.fillvalue)):
         for mapping in array.virtual_sources():
-            _require_source(array, mapping)
+            _require_sources(array, mapping)
 
 
-def require_whole_in(path: str, name: str) -> None:
-    """The same for an array that another library has opened. Without h5py, nothing can be checked."""
-    if not (Path(path).is_file() and find_spec("h5py")):
+def require_whole_in(path: str, name: str, shape: tuple[int, ...] | None = None) -> None:
+    """The same for an array that another library has opened.
+
+    With the `shape` that it has in the file, the name may lack its group, or be a later one.
+    """
+    if not Path(path).is_file():
+        return
+    if not find_spec("h5py"):
+        netcdf.refuse_outside_values(path, name, shape)
         return
     import h5py
 
@@ -32,8 +40,17 @@ def require_whole_in(path: str, name: str) -> None:
     except HDF5_ERRORS:  # It has another format, or is open for writing.
         return
     with file:
-        if isinstance(array := file.get(name), h5py.Dataset):
-            require_whole(array)
+        for array in [file.get(name)] if shape is None else _candidates(file, name, shape):
+            if isinstance(array, h5py.Dataset):
+                require_whole(array)
+
+
+def _candidates(file: Any, name: str, shape: tuple[int, ...]) -> list[Any]:
+    """The arrays of that shape and name, in any group. If there is none, all of that shape."""
+    paths: list[str] = []
+    file.visit(paths.append)
+    alike = [array for array in map(file.get, paths) if getattr(array, "shape", None) == shape]
+    return [array for array in alike if posixpath.basename(array.name) == name] or alike
 
 
 def _require_raw_files(array: Any) -> None:
@@ -46,12 +63,28 @@ def _require_raw_files(array: Any) -> None:
             raise ValueError(f"{array.name!r} has its values in {path}, which is missing or truncated")
 
 
-def _require_source(array: Any, mapping: Any) -> None:
+def _require_sources(array: Any, mapping: Any) -> None:
+    """`%b` in a name stands for a series, with a numbered source for each block that lies in the array."""
     import h5py
 
-    if any("%b" in text.replace("%%", "") for text in (mapping.file_name, mapping.dset_name)):
-        return  # It is a numbered series of sources, and nothing says how many there should be.
-    file_name, name = (text.replace("%%", "%") for text in (mapping.file_name, mapping.dset_name))
+    names, cells = (mapping.file_name, mapping.dset_name), None
+    numbers = range(1)
+    if any("%b" in text.replace("%%", "") for text in names):
+        starts, strides, counts, blocks = mapping.vspace.get_regular_hyperslab()
+        axis = counts.index(h5py.h5s.UNLIMITED)
+        numbers = range(len(range(starts[axis], array.shape[axis], strides[axis])))
+        cells = prod(blocks) * prod(counts[:axis] + counts[axis + 1 :])
+    for number in numbers:
+        file_name, name = (
+            "%".join(part.replace("%b", str(number)) for part in text.split("%%")) for text in names
+        )
+        _require_source(array, mapping, file_name, name, cells)
+
+
+def _require_source(array: Any, mapping: Any, file_name: str, name: str, cells: int | None) -> None:
+    """`cells` is the size of a source in a series."""
+    import h5py
+
     what = f"the virtual dataset {array.name!r} has values in {name!r} of {file_name}"
     with ExitStack() as stack:
         try:
@@ -59,21 +92,21 @@ def _require_source(array: Any, mapping: Any) -> None:
             source = file[name]
         except HDF5_ERRORS as error:
             raise ValueError(f"{what}, which cannot be opened: {error}") from None
-        if _is_short(source, array, mapping):
+        if _is_short(source, array, mapping, cells):
             raise ValueError(f"{what}, whose shape {source.shape} is too small for that")
         require_whole(source)
 
 
-def _is_short(source: Any, array: Any, mapping: Any) -> bool:
+def _is_short(source: Any, array: Any, mapping: Any, cells: int | None) -> bool:
     import h5py
 
-    if _is_unlimited(mapping.vspace):  # The array is then as long as its longest source.
+    if cells is None and _is_unlimited(mapping.vspace):  # The array is then as long as its longest source.
         return _cells_within(mapping.src_space, source.shape) < _cells_within(mapping.vspace, array.shape)
     if mapping.src_space.get_select_type() == h5py.h5s.SEL_HYPERSLABS:
         _, last = mapping.src_space.get_select_bounds()
         if any(index >= length for index, length in zip(last, source.shape, strict=False)):
             return True
-    return bool(source.size < mapping.vspace.get_select_npoints())
+    return bool(source.size < (cells or mapping.vspace.get_select_npoints()))
 
 
 def _cells_within(space: Any, shape: tuple[int, ...]) -> int:

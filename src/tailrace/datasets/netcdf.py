@@ -1,6 +1,9 @@
 """What the CF conventions and the netCDF format say of stored numbers: which are data, and what they mean."""
 
+import ctypes
 import mmap
+import os
+import posixpath
 import sys
 from collections.abc import Iterator, Mapping
 from pathlib import Path
@@ -17,6 +20,8 @@ ATTRIBUTES = (
     *PACKING_KEYS,
     *("valid_range", "valid_min", "valid_max", "units", "calendar", "axis", "standard_name", "coordinates"),
 )
+_HDF5_VIRTUAL = 3
+"""The number of that layout in HDF5's interface."""
 _FLOAT_FILL = 9.969209968386869e36
 _INTEGER_FILLS = {
     "int16": 1 - 2**15,
@@ -41,6 +46,41 @@ def is_bare_axis(hdf5_dataset: Any) -> bool:
 def axis_name(dim: Any) -> str | None:
     """The netCDF library makes up names for the axes of plain HDF5."""
     return None if str(dim).startswith("phony_dim_") else str(dim)
+
+
+def refuse_outside_values(path: str, name: str, shape: tuple[int, ...] | None) -> None:
+    """Raises ValueError if a variable of that name, or of that shape, has its values in other files."""
+    if "netCDF4" not in sys.modules:
+        return
+    try:
+        dataset = sys.modules["netCDF4"].Dataset(path)
+    except OSError:  # It has another format.
+        return
+    with dataset:
+        groups = [dataset] if dataset.disk_format == "HDF5" else []
+        for group in groups:
+            groups += group.groups.values()
+            for own, variable in group.variables.items():
+                whole_name = posixpath.join(group.path, own)
+                if (whole_name == name or variable.shape == shape) and _lies_outside(path, whole_name):
+                    raise ValueError(
+                        f"{whole_name!r} of {path} is a virtual dataset, or has its values in a raw file: "
+                        "install h5py, so that Tailrace can check that none of them is missing"
+                    )
+
+
+def _lies_outside(path: str, name: str) -> bool:
+    """netCDF4 does not say that, so this asks the HDF5 library that it is linked with."""
+    hdf5, handle = ctypes.PyDLL(sys.modules["netCDF4._netCDF4"].__file__), ctypes.c_int64
+    if not hasattr(hdf5, "H5Fopen"):
+        return False
+    hdf5.H5Fopen.restype = hdf5.H5Dopen2.restype = hdf5.H5Dget_create_plist.restype = handle
+    file = handle(hdf5.H5Fopen(os.fsencode(path), 0, handle(0)))
+    array = handle(hdf5.H5Dopen2(file, name.encode(), handle(0)))
+    creation = handle(hdf5.H5Dget_create_plist(array))
+    lies_outside = hdf5.H5Pget_layout(creation) == _HDF5_VIRTUAL or hdf5.H5Pget_external_count(creation) > 0
+    hdf5.H5Pclose(creation), hdf5.H5Dclose(array), hdf5.H5Fclose(file)
+    return bool(lies_outside)
 
 
 def require_whole(path: str) -> None:

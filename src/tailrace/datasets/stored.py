@@ -199,7 +199,7 @@ class _Xarray(Described):
             if isinstance(store := getattr(source, "datastore", None), NetCDF4DataStore):
                 places.add((store.ds.filepath(), posixpath.join(store.ds.path, source.variable_name)))
         if (named := self.array.encoding.get("source", "")) not in dict(places):
-            places.add((named, str(self.array.name)))
+            _require_whole_in(named, str(self.array.name), self.array.encoding.get("original_shape"))
         for path, name in sorted(places):
             _require_whole_in(path, name)
 
@@ -212,10 +212,10 @@ class _Xarray(Described):
         return _computed(self.array.variable[*key, ...].data)
 
 
-def _require_whole_in(path: str, name: str) -> None:
+def _require_whole_in(path: str, name: str, shape: tuple[int, ...] | None = None) -> None:
     """For a variable of a netCDF file, which is either of the classic format or of HDF5."""
     netcdf.require_whole(path)
-    hdf5_sources.require_whole_in(path, name)
+    hdf5_sources.require_whole_in(path, name, shape)
 
 
 class _NetCDF(Described):

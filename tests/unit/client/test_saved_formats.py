@@ -14,6 +14,7 @@ import zarr
 from numpy.testing import assert_allclose, assert_array_equal
 
 import tailrace
+from tailrace.datasets import hdf5_sources
 from tailrace.datasets.files import open_arrays
 
 TIMES = np.arange(4) / 1024
@@ -461,9 +462,48 @@ def test_a_virtual_dataset_needs_its_sources_whichever_library_opens_it(opener, 
         means()
 
 
-@pytest.mark.xfail(strict=True, raises=pytest.fail.Exception, reason="bug 8619")
-def test_a_virtual_dataset_needs_its_sources_although_xarray_has_loaded_and_renamed_it(tmp_path):
+@pytest.mark.parametrize(("group", "name"), [("/", "v"), ("fields", "u"), ("fields", "v")])
+def test_a_virtual_dataset_needs_its_sources_although_xarray_has_loaded_and_renamed_it(group, name, tmp_path):
+    def means(array):
+        found = tailrace.evaluate(lambda arrays: {"mean": arrays["v"].mean(axis=1)}, {"v": array})
+        return [result.value for result in found["mean"]]
+
     join_virtually(path := tmp_path / "joined.h5", tmp_path / "missing.h5")
-    renamed = xr.load_dataset(path)["u"].rename("v")
+    with h5py.File(path, "a") as file:
+        file.move("u", f"{group}/u".lstrip("/"))
+        file["sound"] = np.ones((3, 4))
+    assert means(xr.load_dataset(path)["sound"]) == [1] * 3
     with pytest.raises(ValueError, match="virtual dataset"):
-        tailrace.evaluate(lambda arrays: {"mean": arrays["v"].mean(axis=1)}, {"v": renamed})
+        means(xr.load_dataset(path, group=group)["u"].rename(name))
+
+
+@pytest.mark.parametrize("missing", [None, "1-1%.h5", "1-2%.h5"])
+def test_so_does_a_virtual_dataset_with_a_numbered_file_for_each_step(missing, tmp_path):
+    unlimited, creation = h5py.h5s.UNLIMITED, h5py.h5p.create(h5py.h5p.DATASET_CREATE)
+    space = h5py.h5s.create_simple((0, 4), (unlimited, 4))
+    for rank in range(2):
+        space.select_hyperslab((0, 2 * rank), (unlimited, 1), (1, 1), (1, 2))
+        creation.set_virtual(space, f"{rank}-%b%%.h5".encode(), b"u", h5py.h5s.create_simple((2,)))
+        for name in {f"{rank}-{step}%.h5" for step in range(3)} - {missing}:
+            with h5py.File(tmp_path / name, "w") as file:
+                file["u"] = np.full(2, 2.0)
+    with h5py.File(path := tmp_path / "joined.h5", "w") as file:
+        h5py.h5d.create(file.id, b"u", h5py.h5t.NATIVE_DOUBLE, space, dcpl=creation)
+    if missing:
+        with pytest.raises(ValueError, match=f"has values in 'u' of {missing}"):
+            means_in(path)
+    else:
+        assert means_in(path) == [2] * 3
+
+
+@pytest.mark.parametrize("opener", [netCDF4.Dataset, xr.open_dataset, xr.load_dataset])
+def test_without_h5py_a_virtual_dataset_is_refused_and_no_other(opener, tmp_path, monkeypatch, capfd):
+    join_virtually(path := tmp_path / "joined.h5", tmp_path / "missing.h5")
+    with h5py.File(path, "a") as file:
+        file["sound"] = np.ones((3, 5))
+    monkeypatch.setattr(hdf5_sources, "find_spec", lambda _: None)
+    with opener(path) as file:
+        found = tailrace.evaluate(lambda arrays: {"mean": arrays["u"].mean(axis=1)}, {"u": file["sound"]})
+    assert [result.value for result in found["mean"]] == [1] * 3 and not capfd.readouterr().err
+    with opener(path) as file, pytest.raises(ValueError, match="install h5py"):
+        tailrace.evaluate(lambda arrays: {"mean": arrays["u"].mean(axis=1)}, {"u": file["u"]})
