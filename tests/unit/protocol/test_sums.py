@@ -226,6 +226,13 @@ def test_three_moments_are_one_loop_and_a_hundredth_of_the_bytes():
     assert "f: the ranks reduce it, since the 3 reductions should cost" in str(contract)
 
 
+def test_the_reasons_are_those_of_the_jobs_own_priority(large):
+    job, lower = (compile_job("", moments(large.arrays["f"], count), None) for count in (3, 12))
+    own = readers_of(job.analyses, 100, priority=1)
+    for running in own, [*readers_of(lower.analyses), *own]:
+        assert "f: the ranks reduce it" in str(Contract(job, large.layouts, 100, running))
+
+
 def test_sums_that_together_cost_more_than_sending_are_all_left_to_the_workers(large):
     sent, why = outcome(large, moments(large.arrays["f"], 12))
     assert sent == 12 * [{"elements"}] and "the 12 reductions would cost a rank" in why

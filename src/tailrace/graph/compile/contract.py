@@ -62,7 +62,8 @@ class Contract:
         running: Sequence[ReadingPipeline] = (),
     ) -> None:
         """`running` has all the pipelines that the ranks serve, if there are more than those of this job."""
-        own = readers_of(spec.analyses, job)
+        priority = next((reader.priority for reader in running if reader.pipeline == job), 0)
+        own = readers_of(spec.analyses, job, priority)
         self.name = spec.name
         self.arrays = readings(TileTraffic(running or own, layouts), own)
         self.nbytes = sum(reading.nbytes for reading in self.arrays.values())
