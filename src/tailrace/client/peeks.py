@@ -148,13 +148,18 @@ def with_state_of_job(
 
 
 def _require_same_steps(lenders: list[Pipeline], run_state: RunState) -> None:
-    """Each analysis of a job has a state of its own, which may have begun later, or have missed steps."""
-    covered = {}
+    """Each analysis of a job has a state of its own, which may have begun later, or have missed steps.
+
+    One that is behind counts with the steps that it holds, as far as the foremost has come.
+    """
+    covered, stop = {}, max(run_state.watermark_of(lender).step for lender in lenders)
     for lender in lenders:
         watermark = run_state.watermark_of(lender)
         if watermark.since is None:
             raise OriginUnknownError(f"{lender.name!r} has yet to take a step in")
-        covered[lender.name] = watermark.since, watermark.coverage.gaps, watermark.coverage.failed_checksum
+        held = (step for step in run_state.steps_of(lender.id) if watermark.step <= step < stop)
+        coverage = watermark.coverage.with_taken(sorted(held))
+        covered[lender.name] = watermark.since, coverage.gaps, coverage.checksum
     if len({*covered.values()}) > 1:
         named = " and ".join(f"{name!r} (since step {since})" for name, (since, *_) in covered.items())
         raise JobRefused(

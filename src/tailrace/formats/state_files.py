@@ -140,6 +140,7 @@ class _StoredState(Struct):
     """Up to format 7 this is not recorded, and any full list of gaps may begin with such a one."""
     failed: tuple[int, ...] | None = None
     went_back: int | None = None
+    checksum: int = field(default=0, name="steps_checksum")
     stray: int | None = None
     """Up to format 6: a step that was left out because its time went back.
 
@@ -226,6 +227,7 @@ def encode_history(history: History) -> bytes:
             is_first_gap_partial=any(gap.is_partial for gap in state.coverage.gaps),
             failed=state.coverage.failed,
             went_back=state.coverage.went_back,
+            checksum=state.coverage.checksum,
             stray=None,
         )
         for state in history.snapshots
@@ -278,7 +280,7 @@ def decode_history(text: bytes, path: Path, read_parts: Callable[[Path], StatePa
             signature=_signature(state.signature),
             times=Times(*state.times),
             remark=_remark(state),
-            coverage=Coverage(_gaps(state), state.failed, state.went_back),
+            coverage=Coverage(_gaps(state), state.failed, state.went_back, state.checksum),
             held=False,
             folder=paths.text_of(path.parent / Path(state.folder).name),
         )

@@ -327,7 +327,6 @@ def test_a_capture_has_the_steps_on_which_its_condition_has_no_value(cluster, cl
     assert len(handles(hopping)) == 1
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="bug 8303")
 def test_a_peek_tells_two_averages_apart_by_a_step_that_failed_before_a_save(cluster, client, tmp_path):
     def check(now, time):
         if time == 1:

@@ -5,6 +5,7 @@ import pytest
 from tailrace.protocol.control.jobs import Timestamp
 from tailrace.protocol.control.placement import Watermark
 from tailrace.protocol.control.run_state import Skip
+from tailrace.protocol.state.coverage import Coverage
 from tailrace.protocol.state_machine import EXECUTOR, Ending
 from tailrace.protocol.timeouts import TIMEOUTS
 from tailrace.protocol.wire import messages as m
@@ -153,7 +154,7 @@ def test_a_record_waits_until_two_workers_hold_the_state_and_the_next_step_start
     assert [message.step for message in store.fed(tasks.Carry)] == [1]
     assert (published(store), store.progress().pipelines.watermarks) == (
         [(0, 1, "ok")],
-        {1: Watermark(1, state_version=0)},
+        {1: Watermark(1, state_version=0, coverage=Coverage().with_taken([0]))},
     )
 
 

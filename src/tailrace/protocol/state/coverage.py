@@ -38,18 +38,22 @@ class Coverage(NamedTuple):
     """
     went_back: int | None = None
     """The first step after the state's last whose time went back, but which made no state. See `clocks`."""
-    failed_checksum: int = 0
-    """Of all steps that failed or were lost. It tells like states apart for a peek, and is not saved."""
+    checksum: int = 0
+    """Of the steps that the state has taken in. It tells like states apart for a peek.
+
+    It lacks those that a state of format 7 or an earlier one had.
+    """
+
+    def with_taken(self, steps: Iterable[int]) -> "Coverage":
+        checksum = crc32(b"".join(b"%d " % step for step in steps), self.checksum)
+        return self._replace(checksum=checksum)
 
     def with_failed(self, steps: Iterable[int]) -> "Coverage":
-        steps = tuple(steps)
-        failed = None if self.failed is None else (*self.failed, *steps)[:MOST_FAILED]
-        checksum = crc32(b"".join(b"%d " % step for step in steps), self.failed_checksum)
-        return self._replace(failed=failed, failed_checksum=checksum)
+        return self._replace(failed=None if self.failed is None else (*self.failed, *steps)[:MOST_FAILED])
 
     def without_lags_from(self, step: int) -> "Coverage":
         """No lag is to reach across this step. That is safe if it is not known which steps have failed."""
-        return self._replace(failed=self.with_failed([step] * MOST_FAILED).failed)
+        return self.with_failed([step] * MOST_FAILED)
 
     def without(self, steps: range) -> "Coverage":
         """Adds a gap for these steps, if there are any."""

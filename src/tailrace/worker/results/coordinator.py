@@ -53,12 +53,12 @@ def _with_reads(watermark: Watermark, past: RestoreSource, step_reads: bytes) ->
     return replace(watermark, reads=after, remark=remark)
 
 
-def _noting_failure(watermark: Watermark, step: int) -> Watermark:
-    """Lists the step if it has made no state, for the lags of a job that goes on from the state before."""
+def _noting_outcome(watermark: Watermark, step: int) -> Watermark:
+    """A step that has made no state is listed, for the lags of a job that goes on from the state before."""
     coverage = watermark.coverage
-    has_failed = watermark.state_version != step
-    coverage = coverage.with_failed([step]) if has_failed else coverage._replace(failed=(), went_back=None)
-    return replace(watermark, coverage=coverage)
+    if watermark.state_version != step:
+        return replace(watermark, coverage=coverage.with_failed([step]))
+    return replace(watermark, coverage=coverage.with_taken([step])._replace(failed=(), went_back=None))
 
 
 def _noting_gap(watermark: Watermark, step: int, stride: int) -> Watermark:
@@ -273,7 +273,7 @@ class Coordinator:
         if state_version == step and self._written.since is None and self._must_tell_of_no_place():
             watermark = replace(watermark, remark=joined_remarks(watermark.remark, side_states.NO_PLACE))
         if watermark.state_version is not None:
-            watermark = _noting_failure(watermark, step)
+            watermark = _noting_outcome(watermark, step)
         if unsure and self._has_scans and state_version not in (None, FORFEIT, step):
             watermark = _noting_gap(watermark, step, self._pipeline.steps.stride)
         if self._past and state_version == step:
