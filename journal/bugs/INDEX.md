@@ -103,7 +103,6 @@ This page is generated. [The README](README.md) explains it.
 | [8610](8610-engine-interleaves-two-unnamed-outputs.md) | Two IOs with one address are interleaved into one run | wrong |
 | [8611](8611-engine-ignores-a-new-first-step.md) | `FirstStep` is ignored for a process' second run | wrong |
 | [8613](8613-replay-refuses-a-constant-of-bytes.md) | One constant record of `int8` makes `replay` refuse a whole series | stops |
-| [8619](8619-replay-takes-a-missing-source-for-zeros.md) | `replay` plays zeros for a missing source of an HDF5 virtual dataset | wrong |
 | [8701](8701-slow-link-evicts-living-workers.md) | One slow link evicts living workers, and silences the top alert | stops |
 | [8704](8704-new-rack-sets-off-false-evictions.md) | Adding a rack of workers sets off false detours and evictions | stops |
 | [8901](8901-marker-in-a-state-loses-its-identity.md) | `state is UNSET` is silently false | wrong |
@@ -115,8 +114,9 @@ This page is generated. [The README](README.md) explains it.
 | [10351](10351-a-job-between-skips-for-a-lower-flood.md) | A job between the top one and a flood skips for the flood's sake | promise |
 | [10600](10600-a-cut-off-machine-stays-home.md) | In a full pool, a machine that is cut off stays its members' home | lost |
 | [10700](10700-full-cores-crowd-the-ranks-onto-few-workers.md) | On full cores, the ranks crowd onto ever fewer workers | stops |
+| [11300](11300-errors-of-skewed-series-cover-too-seldom.md) | Two errors cover the mean of a skewed series too seldom | wrong |
 
-## Fixed: 1405
+## Fixed: 1408
 
 | Number | Bug | Harm |
 |---|---|---|
@@ -1420,6 +1420,7 @@ This page is generated. [The README](README.md) explains it.
 | [8616](8616-engine-ranks-forms-no-run.md) | `Ranks`, used as the manual says, forms no run | stops |
 | [8617](8617-replay-skips-steps-of-a-long-analysis.md) | `replay` lets an analysis of the highest priority skip steps | lost |
 | [8618](8618-a-redistribution-reorders-a-slow-alert-and-hides-a.md) | A redistribution reorders a slow alert, and hides a firing | wrong |
+| [8619](8619-replay-takes-a-missing-source-for-zeros.md) | `replay` plays zeros for a missing source of an HDF5 virtual dataset | wrong |
 | [8620](8620-a-late-watch-takes-an-earlier-legs-new-firing.md) | A late watch takes an earlier leg's new firing for history | untold |
 | [8702](8702-ninth-slow-worker-is-never-relieved.md) | Of ten slow workers, two are never relieved | stops |
 | [8703](8703-each-retired-worker-ends-an-epoch.md) | Each retired worker ends another epoch | stops |
@@ -1520,10 +1521,12 @@ This page is generated. [The README](README.md) explains it.
 | [10550](10550-ranks-wait-in-a-held-workers-lobby.md) | Ranks wait in the lobby of a worker that is held down | stops |
 | [10551](10551-a-reset-strands-a-step-behind-the-gil.md) | A reset strands a step while the solver holds the GIL | promise |
 | [10602](10602-a-pool-gives-a-worker-its-second-signal.md) | A pool gives a retiring worker its second signal | lost |
+| [11050](11050-contract-raises-for-sums-at-a-priority.md) | `job.contract` raises for a job with sums whose priority is not 0 | promise |
 | [11200](11200-a-leg-waits-for-jobs-in-line.md) | A leg waits 30 s for recipes that are in line behind an invited job | promise |
 | [11201](11201-an-outage-uses-up-the-wait-for-equals.md) | An outage at the start of a leg uses up the wait for equal jobs | promise |
 | [11202](11202-the-check-of-machines-forgets-coming-steps.md) | The simulator's check of machines forgets the admitted steps that are yet to be put | none |
 | [11203](11203-an-agreed-invitation-leaves-its-tiles-off-the-books.md) | An invitation that is agreed to and passed over leaves its tiles off the books | promise |
+| [11301](11301-a-growing-wave-passes-for-convergence.md) | A growing wave passes for convergence | wrong |
 | [11500](11500-a-new-cluster-counts-accepted-steps-as-skipped.md) | A new cluster counts a few accepted steps as skipped | wrong |
 
 ## Intended: 1
