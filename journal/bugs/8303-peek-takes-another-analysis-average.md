@@ -21,11 +21,10 @@ At first the checksum was of the failed and lost steps, and was not saved. That 
 ## What stays open
 
 A state that 0.8.0 or an earlier release has saved does not say which steps it lacks, so nothing shows that two of them differ. Only refusing every peek at two such states would be safe, and that would refuse the manual's mean and fluctuation for the rest of a campaign.
-That has no test, since no sample of those releases has two like states with a failed step.
 
 ## Test
 
-`test_a_peek_is_refused_if_two_analyses_of_a_job_have_its_state_over_other_steps` in `tests/cluster/client/test_captures.py`. `test_a_peek_tells_two_averages_apart_by_a_step_that_failed_before_a_save` there was the expected failure.
+`test_a_peek_is_refused_if_two_analyses_of_a_job_have_its_state_over_other_steps` in `tests/cluster/client/test_captures.py`. `test_a_peek_tells_two_averages_apart_by_a_step_that_failed_before_a_save` there passes, but for its case of an old save, which is an expected failure.
 `test_a_state_that_is_behind_must_hold_the_steps_that_the_other_has_taken_in` in `tests/unit/client/test_peek_lenders.py` has the suspension. On real processes, peeks were refused after a suspension, and none of 57 was refused for its steps amid overload, redistributions and a restart.
 
 ## Cost

@@ -12,8 +12,11 @@ from itertools import count, takewhile
 import numpy as np
 import pytest
 import xarray as xr
+from msgspec.structs import replace
 
 import tailrace
+from tailrace.campaign import files
+from tailrace.formats.state_files import encode_history
 from tests.cluster.batch_jobs import bridge_at, put
 from tests.cluster.manual.test_docs import example
 from tests.cluster.playing import published, run
@@ -327,7 +330,18 @@ def test_a_capture_has_the_steps_on_which_its_condition_has_no_value(cluster, cl
     assert len(handles(hopping)) == 1
 
 
-def test_a_peek_tells_two_averages_apart_by_a_step_that_failed_before_a_save(cluster, client, tmp_path):
+@pytest.mark.parametrize(
+    "is_old",
+    [
+        False,
+        pytest.param(True, marks=pytest.mark.xfail(strict=True, raises=AssertionError, reason="bug 8303")),
+    ],
+)
+def test_a_peek_tells_two_averages_apart_by_a_step_that_failed_before_a_save(
+    is_old, cluster, client, tmp_path
+):
+    """An old save has no checksum of its steps."""
+
     def check(now, time):
         if time == 1:
             raise ValueError
@@ -345,6 +359,10 @@ def test_a_peek_tells_two_averages_apart_by_a_step_that_failed_before_a_save(clu
     list(job.latest().results("mean", timeout=60))
     job.save(tmp_path)
     job.cancel()
+    if is_old:
+        history = files.read_history(tmp_path)
+        states = [replace(state, coverage=state.coverage._replace(checksum=0)) for state in history.snapshots]
+        (tmp_path / "states.json").write_bytes(encode_history(replace(history, snapshots=states)))
     job = client.submit(both, name="edge", resume=tmp_path)
     with bridge_at(cluster.address, 4) as bridge, ThreadPoolExecutor(1) as thread:
         put(bridge, [4], base=-4)
