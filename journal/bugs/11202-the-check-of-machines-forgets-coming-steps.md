@@ -22,7 +22,7 @@ An admitted step can no longer be refused, and needs room for both copies. So th
 ## Fix
 
 `LastCopies` counts the admitted steps that the ranks have yet to send, each as large as its rank's latest piece for the same readers. It still takes no size from the plan.
-With that, the seed passes on `e5981f84` too. The product is unchanged.
+With that, the seed passes on `e5981f84` too. The product is unchanged. The helper who reviews the checks agreed that the change is sound, and [11205](11205-the-status-says-that-one-worker-is-left.md) closed a gap in it.
 
 ## Test
 

@@ -18,6 +18,8 @@ class LastCopies:
         self._cluster, self._require = cluster, require
         self._stores, self._retired = {}, set()
         """By store: its run and the keys that it held, after its latest event."""
+        self._piece_bytes = {}
+        """By key: the size of every piece that a store has ever held."""
         self._scheduler, self._cursors, self._jobs = None, None, None
         self._leases, self._ended = set(), set()
         """Pairs of a pipeline and a step: those that are leased, and those whose leases have ended."""
@@ -51,6 +53,8 @@ class LastCopies:
                 self._note_commit(store.view, pipeline, coordinator.committed)
         run, before = self._stores.get(store, ("", set()))
         self._stores[store] = (store.view.placement.run, held := set(store._replicas.items))
+        new = (key for key in held - before if key.kind is Kind.PIECE and key.step >= 0)
+        self._piece_bytes |= {key: len(store._replicas.items[key].payload) for key in new}
         self._check_gone(store, run, before - held, "dropped")
 
     def _note_commit(self, view, pipeline, watermark):
@@ -98,20 +102,20 @@ class LastCopies:
         others = [member for member in store.view.placement.members if member.machine != store.member.machine]
         room_bytes = sum(memory.divide(other.memory_limit_bytes).data_bytes for other in others)
         said = degradation_of(store.view.placement, store.view.run_state)
-        total_bytes = sum(needed.values()) + self._coming_bytes(needed)
+        total_bytes = sum(needed.values()) + self._coming_bytes()
         return total_bytes > room_bytes and "have too little memory" in said
 
-    def _coming_bytes(self, held):
+    def _coming_bytes(self):
         """What the ranks have yet to send of the admitted steps, which can no longer be refused.
 
         A rank's piece counts as large as its latest one for the same readers.
         """
-        total_bytes = 0
-        for step, rank in product({step for _, step in self._leases}, {key.partition for key in held}):
-            own = [key for key in held if key.partition == rank]
+        total_bytes, sent = 0, self._piece_bytes
+        for step, rank in product({step for _, step in self._leases}, {key.partition for key in sent}):
+            own = [key for key in sent if key.partition == rank]
             alike = [key for key in own if any((reader, step) in self._leases for reader in key.readers)]
             if alike and (latest := max(key.step for key in alike)) < step:
-                total_bytes += sum(held[key] for key in alike if key.step == latest)
+                total_bytes += sum(sent[key] for key in alike if key.step == latest)
         return total_bytes
 
     def _check_exit(self, store):

@@ -208,24 +208,27 @@ def held_bytes(story):
     return sum({key: len(item.payload) for key, item in items if key.kind is Kind.PIECE}.values())
 
 
-def add_a_machine_beside_a_backlog(room_bytes):
+def add_a_machine_beside_a_backlog(room_bytes, workers=2, hang_s=1.5):
     """An analysis hangs, and the ranks have yet to put most admitted steps. Returns the violations too."""
-    story = Story(workers=2, machines=1, waits=True)
+    story = Story(workers=workers, machines=1, waits=True)
     invariants = Invariants(story.cluster, story.simulation, storm=False, may_outgrow_cover=True)
-    story.world.hung.add(100)
-    story.world.run(1.5)
+    story.world.run(1.5 - hang_s)
+    story.world.hung |= {100} if hang_s else set()
+    story.world.run(hang_s)
     story.simulation.halted = set(range(SIZE))
     story.world.run(2)
+    story.world.hung.add(100)
     story.cluster.add_worker(MACHINE_BYTES * room_bytes // LARGE_ROOM_BYTES, "small")
-    assert story.world.run(10, lambda: len(story.scheduler.placement.members) == 3)
+    assert story.world.run(10, lambda: len(story.scheduler.placement.members) == workers + 1)
     story.world.run(2)
     invariants.last_copies.check_machines()
     return story, invariants.violations
 
 
-def test_copies_stay_together_if_another_machine_lacks_room_only_for_the_coming_steps():
+@pytest.mark.parametrize(("workers", "hang_s"), [(2, 1.5), (2, 0), (1, 1.5)])
+def test_copies_stay_together_if_another_machine_lacks_room_only_for_the_coming_steps(workers, hang_s):
     with data_room(LARGE_ROOM_BYTES):
-        story, violations = add_a_machine_beside_a_backlog(room_bytes := 3000)
+        story, violations = add_a_machine_beside_a_backlog(room_bytes := 2500, workers, hang_s)
         assert held_bytes(story) < room_bytes and violations == []
         assert status(story)[1].endswith("have too little memory")
         story.simulation.go_on()

@@ -160,6 +160,8 @@ def state_of(
 def degradation_of(placement: Placement, run_state: RunState) -> str:
     """Why the loss of one worker, or of one of several machines or racks, would not be survived, if so."""
     if any(worker == standby for worker, standby in enumerate(placement.standbys)):
+        if len(placement.members) > 1:
+            return "state and results have one copy, because the other workers have too little memory"
         return "one worker is left, so state and results have one copy"
     if reason := _why_in_one_group(placement) or _why_racks_are_ignored(placement):
         return reason
