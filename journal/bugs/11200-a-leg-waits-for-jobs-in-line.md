@@ -23,4 +23,4 @@ But `Newcomers.next_in_line` takes on one job at a time, the highest first. Whil
 ## A wrong guess
 
 We thought that this might be the `wait_for_analysis` of 33 s that [a tester](../testers/0.9-record.md) saw on slow links. There a lower job with large states had yet to start in the *new* leg, and `wait_for_analysis` is meant to wait up to 30 s for that.
-We compared only the descriptions, and did not repeat that run.
+Another tester has since repeated it: see [11005](11005-ranks-wait-for-a-lower-jobs-backlog.md).

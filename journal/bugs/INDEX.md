@@ -2,7 +2,7 @@
 
 This page is generated. [The README](README.md) explains it.
 
-## Open: 41
+## Open: 42
 
 | Number | Bug | Harm |
 |---|---|---|
@@ -39,6 +39,7 @@ This page is generated. [The README](README.md) explains it.
 | [10552](10552-a-rank-that-holds-the-gil-notices-a-cut-late.md) | A rank whose solver holds the GIL notices a cut late | stops |
 | [10601](10601-a-member-is-moved-from-the-side-that-serves-it.md) | A pool moves a member away from the side of a cut that serves it | stops |
 | [10603](10603-a-middle-job-still-skips-for-a-flood.md) | A job between the top one and a flood still skips a few steps | promise |
+| [11004](11004-legs-starve-a-long-step.md) | A lower job never finishes a step that takes longer than a leg | stops |
 | [11400](11400-a-rack-with-the-slurm-scripts-node-loses-steps.md) | The loss of a rack with a Slurm job's first node can lose accepted steps | lost |
 | [11401](11401-a-fallback-is-taken-for-a-module-that-was-not-copied.md) | A function takes its fallback for a module that was not copied | wrong |
 | [11402](11402-some-reads-are-not-observed.md) | A state goes on although a file that it read unobserved has changed | wrong |
@@ -116,7 +117,7 @@ This page is generated. [The README](README.md) explains it.
 | [10700](10700-full-cores-crowd-the-ranks-onto-few-workers.md) | On full cores, the ranks crowd onto ever fewer workers | stops |
 | [11300](11300-errors-of-skewed-series-cover-too-seldom.md) | Two errors cover the mean of a skewed series too seldom | wrong |
 
-## Fixed: 1408
+## Fixed: 1409
 
 | Number | Bug | Harm |
 |---|---|---|
@@ -1526,11 +1527,13 @@ This page is generated. [The README](README.md) explains it.
 | [11201](11201-an-outage-uses-up-the-wait-for-equals.md) | An outage at the start of a leg uses up the wait for equal jobs | promise |
 | [11202](11202-the-check-of-machines-forgets-coming-steps.md) | The simulator's check of machines forgets the admitted steps that are yet to be put | none |
 | [11203](11203-an-agreed-invitation-leaves-its-tiles-off-the-books.md) | An invitation that is agreed to and passed over leaves its tiles off the books | promise |
+| [11205](11205-the-status-says-that-one-worker-is-left.md) | The status says that one worker is left, although several serve | promise |
 | [11301](11301-a-growing-wave-passes-for-convergence.md) | A growing wave passes for convergence | wrong |
 | [11500](11500-a-new-cluster-counts-accepted-steps-as-skipped.md) | A new cluster counts a few accepted steps as skipped | wrong |
 
-## Intended: 1
+## Intended: 2
 
 | Number | Bug | Harm |
 |---|---|---|
 | [8032](8032-lately-busy-worker-loses-its-work-in-a-pause.md) | A worker that was busy and then pauses for 3 s loses its work | promise |
+| [11005](11005-ranks-wait-for-a-lower-jobs-backlog.md) | After a redistribution, `wait_for_analysis` waits for a lower job's backlog | promise |

@@ -10,6 +10,7 @@ import tailrace
 from tailrace.client import saving
 from tailrace.protocol.control import memory
 from tailrace.protocol.state_machine import SCHEDULER
+from tailrace.protocol.wire import tasks
 from tailrace.protocol.wire.campaign_messages import Pin
 from tailrace.scheduler.flow.admission import Admission
 from tailrace.scheduler.flow.steps import StepTable
@@ -20,7 +21,7 @@ from tests.simulated.borders import NEVER_S, Borders, alert, sums
 from tests.simulated.campaign import LENGTH, Asker, Edition, SimulatedDirectory, expected, recipe
 from tests.simulated.jobs.test_neighbours import data_room
 from tests.simulated.redistribution import MovingRun
-from tests.simulated.world import both_ways
+from tests.simulated.world import Executor, both_ways
 
 
 def begun(slots=8, seed=0):
@@ -477,3 +478,32 @@ def test_a_lower_job_gets_the_last_step_that_was_waited_for_although_its_verdict
         put(story, 1)
         story.run.end(killed=False)
     assert story.finish(story.run) == ["ok"] * 4
+
+
+STARVED = pytest.mark.xfail(strict=True, raises=AssertionError, reason="bug 11004")
+
+
+@pytest.mark.parametrize("redistributes", [False, pytest.param(True, marks=STARVED)])
+def test_a_lower_job_finishes_a_step_that_takes_longer_than_a_leg(story, monkeypatch, redistributes):
+    """An executor's outcome is what it began with, so it is held back here for 3 s. A leg lasts 1 s."""
+    world, registry, send = story.world, story.cluster.scheduler.machine.registry, Executor.send
+    slow = story.placement.fed()[-1].by_name()["total"].id
+
+    def send_late(executor, link, message, *payload):
+        if executor.pipeline == slow and isinstance(message, tasks.Outcome):
+            world.after(3, lambda: (send(executor, link, message, *payload), world.flush(executor.node)))
+        else:
+            send(executor, link, message, *payload)
+
+    def has_committed():
+        cursor = registry.admission.run_state.cursors.get(slow)
+        return cursor is None or cursor.watermark.step > 3
+
+    world.run(3)
+    monkeypatch.setattr(Executor, "send", send_late)
+    for _ in range(12):
+        put(story, 1, waits=False)
+        if redistributes:
+            story.run.redistribute()
+        world.run(1)
+    assert has_committed()
