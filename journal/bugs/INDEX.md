@@ -117,7 +117,7 @@ This page is generated. [The README](README.md) explains it.
 | [10700](10700-full-cores-crowd-the-ranks-onto-few-workers.md) | On full cores, the ranks crowd onto ever fewer workers | stops |
 | [11300](11300-errors-of-skewed-series-cover-too-seldom.md) | Two errors cover the mean of a skewed series too seldom | wrong |
 
-## Fixed: 1409
+## Fixed: 1410
 
 | Number | Bug | Harm |
 |---|---|---|
@@ -1527,6 +1527,7 @@ This page is generated. [The README](README.md) explains it.
 | [11201](11201-an-outage-uses-up-the-wait-for-equals.md) | An outage at the start of a leg uses up the wait for equal jobs | promise |
 | [11202](11202-the-check-of-machines-forgets-coming-steps.md) | The simulator's check of machines forgets the admitted steps that are yet to be put | none |
 | [11203](11203-an-agreed-invitation-leaves-its-tiles-off-the-books.md) | An invitation that is agreed to and passed over leaves its tiles off the books | promise |
+| [11204](11204-the-judge-blames-a-step-that-a-dead-rank-never-put.md) | The judge blames ranks for a step that a dead rank never put | none |
 | [11205](11205-the-status-says-that-one-worker-is-left.md) | The status says that one worker is left, although several serve | promise |
 | [11301](11301-a-growing-wave-passes-for-convergence.md) | A growing wave passes for convergence | wrong |
 | [11500](11500-a-new-cluster-counts-accepted-steps-as-skipped.md) | A new cluster counts a few accepted steps as skipped | wrong |

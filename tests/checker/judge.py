@@ -127,10 +127,9 @@ def judge(record: Record, models: Mapping[str, Model], excuses: Excuses | None =
     others = [reading for reading in lasting if reading.analysis != "alert"]
     alert_alone = used - {got.step for reading in others for got in reading.results if got.status in USED}
     found = [*_one_verdict(steps), *_given(steps, record.readings)]
-    beyond_saving = _lost_with_a_dead_rank(record)
     for log in record.ranks:
         found += _receipts(log, record.put_timeout_s, excuses)
-        found += _summary(log, beyond_saving, excuses)
+        found += _summary(log, _lost_with_a_dead_rank(record, models, log), excuses)
         found += _sizes(log, used, alert_alone)
     for reading in record.readings:
         model = models.get(reading.analysis)
@@ -219,11 +218,15 @@ def _receipts(log: RankLog, timeout_s: float, excuses: Excuses) -> Iterator[Viol
             yield Violation(promise, put.step, f"rank {log.rank} was told {put.returned}, then {put.final}")
 
 
-def _lost_with_a_dead_rank(record: Record) -> set[int]:
-    """The steps that no analysis could use, and that a rank which never closed had not had accepted."""
-    statuses = [(got.step, got.status) for reading in record.readings for got in reading.results]
-    lost = {step for step, status in statuses if status == "lost"}
-    lost -= {step for step, status in statuses if status in USED}
+def _lost_with_a_dead_rank(record: Record, models: Mapping[str, Model], own: RankLog) -> set[int]:
+    """The lost steps that no analysis of this rank's data used, and that a dead rank had not had accepted."""
+    if not (own.closed and own.closed.undelivered):
+        return set()
+    lost = {got.step for reading in record.readings for got in reading.results if got.status == "lost"}
+    for reading in record.readings:
+        ranks = getattr(models.get(reading.analysis), "ranks", None)
+        if ranks is None or own.rank in {0, *ranks}:
+            lost -= {got.step for got in reading.results if got.status in USED}
     dead = (log for log in record.ranks if not log.closed)
     return set().union(*(lost - {put.step for put in log.puts if put.final == "accepted"} for log in dead))
 

@@ -191,6 +191,8 @@ class OfStep(NamedTuple):
     expected: object
     may_warm_up: object = lambda step: False
     initial: None = None
+    ranks: frozenset[int] | None = None
+    """The ranks that it reads, or None for all."""
 
     def advance(self, state, step):
         return self.expected(step)
@@ -228,7 +230,7 @@ def models(size, accepted, lossy=False, lost=()):
         "climb": OfStep(lambda step: peak(step) - peak(before[step]) if step in before else None),
         "peaks": RunningSum(peak),
         "rare": OfStep(lambda step: 3 * whole(step)),
-        "corner": OfStep(lambda step: cell(0, step)),
+        "corner": OfStep(lambda step: cell(0, step), ranks=frozenset([0])),
         "tail": OfStep(lambda step: whole(step) - length(0) * cell(0, step)),
     }
 

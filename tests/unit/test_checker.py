@@ -17,7 +17,7 @@ from sklearn.decomposition import PCA
 import tailrace
 from tests.checker import logs, sums
 from tests.checker.field import PSI, THRESHOLD, Field, time_of
-from tests.checker.judge import Load, judge, judge_loads
+from tests.checker.judge import Load, RunningSum, judge, judge_loads
 from tests.checker.models import COMPONENTS, POD_THIN, models_of, whole_points
 from tests.checker.ranks import Stopwatch, hold_the_gil
 from tests.checker.records import Closed, Excuses, Got, Put, RankLog, Reading, Record, Visit
@@ -472,6 +472,17 @@ def test_only_a_step_that_was_lost_with_a_dead_rank_may_be_left_behind(lost, has
     other.puts[10] = replace(other.puts[10], returned="pending", final=told)
     other.closed = None if has_died else record.ranks[2].closed
     objections = [violation.what for violation in judge(record, {})]
+    assert ("rank 2 left [10] behind" not in objections) == is_excused
+
+
+@pytest.mark.parametrize(("ranks", "is_excused"), [({0, 1}, True), ({2}, False), (None, False)])
+def test_such_a_step_may_have_been_used_only_by_analyses_of_other_ranks(ranks, is_excused):
+    record = record_of(lost=10)
+    step_left_pending([10])(record)
+    record.ranks[3].puts[10] = replace(record.ranks[3].puts[10], returned="pending", final="pending")
+    record.ranks[3].closed = None
+    record.readings.append(Reading("corner", [Got(10, time_of(10), "ok", 1)], start=10, stop=11))
+    objections = [own.what for own in judge(record, {"corner": RunningSum(lambda _: 1, ranks=ranks)})]
     assert ("rank 2 left [10] behind" not in objections) == is_excused
 
 
