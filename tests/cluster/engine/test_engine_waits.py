@@ -30,7 +30,7 @@ open("gone-on", "w").close()
 """
 
 
-def slow_recipe(tmp_path):
+def slow_recipe(tmp_path, has_state=True):
     def behind(total, rho):
         """It ends its first step once the program has gone on, or else notes that it has given up."""
         for _ in range(10 * PATIENCE_S // 3):
@@ -42,6 +42,8 @@ def slow_recipe(tmp_path):
         return total, rho.max()
 
     def recipe(arrays):
+        if not has_state:
+            return {"slow": arrays["rho"].apply(lambda rho: behind(0, rho)[1], shape=(), dtype=float)}
         return {"slow": arrays["rho"].apply(behind, shape=(), dtype=float, state=0.0)}
 
     return recipe
@@ -72,6 +74,14 @@ def test_so_it_does_at_a_later_pause_while_only_a_higher_priority_has_caught_up(
             ended = launch("import time" + program + GONE_ON, StepWait=0)
     finally:
         higher.cancel()
+    assert (ended.returncode, ended.stdout.split()) == (0, ["False"]), ended.stderr
+
+
+def test_and_at_a_later_pause_while_an_analysis_without_state_is_a_leg_behind(launch, client, tmp_path):
+    """The job starts in the second leg, where it has nothing to do."""
+    program = PAUSE.replace("0, 50:", "0, 50, 100:\n    time.sleep(2 * (iteration == 100))")
+    with submitted(client, slow_recipe(tmp_path, has_state=False), "stateless"):
+        ended = launch(program + GONE_ON, StepWait=0)
     assert (ended.returncode, ended.stdout.split()) == (0, ["False"]), ended.stderr
 
 

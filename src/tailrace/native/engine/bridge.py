@@ -123,7 +123,8 @@ class EngineBridge(Bridge):
             if machine.session is None or not machine.admitted:
                 return False
             schedule = machine.session.schedule  # A recipe that is preparing may be busy with an earlier leg.
-            return not schedule.preparing and all(step >= self.position for step in schedule.uncommitted)
+            is_busy = schedule.preparing or schedule.has_backlog
+            return not is_busy and all(step >= self.position for step in schedule.uncommitted)
 
         if self.has_cluster:
             self._shell.wait(is_analysed, timeout_s)

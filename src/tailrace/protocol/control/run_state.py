@@ -136,6 +136,8 @@ class Schedule(Message):
 
     An earlier step can be admitted for a job that has since been cancelled.
     """
+    has_backlog: bool = False
+    """Steps of an earlier leg are still being analysed. Only the ranks of the ADIOS2 engine are told."""
 
     @property
     def version(self) -> tuple[int, int]:

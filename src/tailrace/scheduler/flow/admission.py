@@ -32,8 +32,8 @@ MOST_UNHEARD = 512
 
 
 class Admission:
-    def __init__(self, run_state: RunState, is_paced: bool = False) -> None:
-        self._run_state, self._is_paced = run_state, is_paced
+    def __init__(self, run_state: RunState, is_paced: bool = False, is_engine: bool = False) -> None:
+        self._run_state, self._is_paced, self._is_engine = run_state, is_paced, is_engine
         self.progress: ProgressReport | None = None
         """The latest progress report of this epoch, or None before the first."""
         self.ledger, self._planned = Ledger(), Budget()
@@ -222,7 +222,8 @@ class Admission:
         preparing = self.newcomers.is_preparing(self.run_state, running, now)
         cursors = (self.run_state.cursors.get(pipeline.id) for job in running for pipeline in job.pipelines)
         served_from = min((cursor.first for cursor in cursors if cursor), default=FOREVER)
-        schedule = replace(schedule, preparing=preparing, served_from=served_from)
+        has_backlog = self._is_engine and leases.has_backlog(self.run_state)
+        schedule = replace(schedule, preparing=preparing, served_from=served_from, has_backlog=has_backlog)
         self._run_state = replace(self.run_state, schedule=schedule)
         due = self._batcher.release(
             self.run_state, running, now, self._pace.steps_per_s(now), is_full=is_full

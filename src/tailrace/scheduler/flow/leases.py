@@ -179,6 +179,12 @@ def summarise(run_state: RunState, running: Sequence[JobEntry], budget: Budget) 
     return replace(run_state, schedule=schedule)
 
 
+def has_backlog(run_state: RunState) -> bool:
+    """Whether a further leg may have to wait for an earlier one's steps. It waits for nothing that hangs."""
+    cursors = run_state.cursors.values()
+    return any(cursor.is_draining and cursor.uncommitted() and not cursor.is_hung for cursor in cursors)
+
+
 def suspend(
     run_state: RunState, hung: Collection[int], running: Sequence[JobEntry], budget: Budget
 ) -> RunState:

@@ -127,7 +127,9 @@ class JobRegistry:
         self.table = JobTable(placement)
         opened = (job for job in placement.fed() if job.id not in aside)
         self.specs = {job.id: documents.unpack(packed[job.document], JobSpec) for job in opened}
-        self.admission = Admission(run_state, is_paced=bool(self.run and self.run.is_paced))
+        self.admission = Admission(
+            run_state, bool(self.run and self.run.is_paced), bool(self.run and self.run.listener)
+        )
         if self.run:  # The next placement has to know what the ledger holds.
             self._enter(placement, self._plan(placement))
             self.admission.ledger.recall(placement.earlier_cuts, self.run.size)
@@ -175,7 +177,9 @@ class JobRegistry:
         schedule = Schedule(reached=run.first_step, steering=steered.schedule.steering)
         self.run = run
         self.admission = Admission(
-            RunState(schedule, cursors=cursors, steered_at=steered.steered_at), is_paced=run.is_paced
+            RunState(schedule, cursors=cursors, steered_at=steered.steered_at),
+            is_paced=run.is_paced,
+            is_engine=bool(run.listener),
         )
         self.admission.ledger.inherit(job for job in self.unfinished() if job.state == "running")
         self.documents[str(run.id)] = documents.pack(run)
