@@ -117,7 +117,7 @@ This page is generated. [The README](README.md) explains it.
 | [10700](10700-full-cores-crowd-the-ranks-onto-few-workers.md) | On full cores, the ranks crowd onto ever fewer workers | stops |
 | [11300](11300-errors-of-skewed-series-cover-too-seldom.md) | Two errors cover the mean of a skewed series too seldom | wrong |
 
-## Fixed: 1411
+## Fixed: 1415
 
 | Number | Bug | Harm |
 |---|---|---|
@@ -1522,6 +1522,10 @@ This page is generated. [The README](README.md) explains it.
 | [10550](10550-ranks-wait-in-a-held-workers-lobby.md) | Ranks wait in the lobby of a worker that is held down | stops |
 | [10551](10551-a-reset-strands-a-step-behind-the-gil.md) | A reset strands a step while the solver holds the GIL | promise |
 | [10602](10602-a-pool-gives-a-worker-its-second-signal.md) | A pool gives a retiring worker its second signal | lost |
+| [11000](11000-false-blind-after-a-leg.md) | `--notify` calls a sound alert on a spectrum blind after each redistribution | untold |
+| [11001](11001-a-restarted-recorder-tells-no-firing.md) | A killed `submit --keep --notify` that is run again tells nothing of a firing in between | untold |
+| [11002](11002-watch-reorders-across-a-replacement.md) | `watch` mixes a slow alert's steps with its replacement's, and tells one firing twice | promise |
+| [11003](11003-a-failing-window-is-told-as-warmup.md) | An alert on a window that fails is told as `warmup`, and a second one not at all | untold |
 | [11050](11050-contract-raises-for-sums-at-a-priority.md) | `job.contract` raises for a job with sums whose priority is not 0 | promise |
 | [11052](11052-engine-holds-the-code-at-a-second-pause.md) | At a second pause, the engine holds the code for a slow analysis without state | promise |
 | [11200](11200-a-leg-waits-for-jobs-in-line.md) | A leg waits 30 s for recipes that are in line behind an invited job | promise |

@@ -450,11 +450,13 @@ def submit(
             client = _connect(address, timeout)
         with client, notifying(telling, address, name, timeout) if telling else nullcontext() as own_watch:
             if keeping:
-                submit_and_keep(client, wanted, keeping)
+                submit_and_keep(client, wanted, keeping, own_watch)
+            elif own_watch:
+                own_watch.start()
+                submit(client, wanted)
+                own_watch.stay(until)
             else:
                 submit(client, wanted)
-                if own_watch:
-                    own_watch.stay(until)
     except Terminated:
         assert keeping
         keep_after_sigterm(address, timeout, keeping)

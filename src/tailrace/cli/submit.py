@@ -41,6 +41,7 @@ from tailrace.recording.manifest import (
 )
 
 if TYPE_CHECKING:
+    from tailrace.cli.notify.silent_watch import SilentWatch
     from tailrace.recording.recorder import Recorder
 
 logger = logging.getLogger("tailrace")
@@ -95,12 +96,16 @@ def submit(client: Client, wanted: Submission, resume: Path | None = None) -> Re
     return job
 
 
-def submit_and_keep(client: Client, wanted: Submission, keep: Keep) -> None:
+def submit_and_keep(
+    client: Client, wanted: Submission, keep: Keep, watch: "SilentWatch | None" = None
+) -> None:
     """If the same command was run before and its job is still there, it goes on with that job."""
     require_tables("--keep")
     # This waits for a failing disk, so it comes first: `resolve` would take a link there for a folder.
     was_killed = _has_lost_recorder(keep.directory.expanduser())
     with _opened(keep.directory) as (recorder, segments):
+        if watch:
+            watch.start_after(recorder)
         with keep.sigterm.interrupting():
             jobs, over = _take_up(client, wanted, recorder, segments, was_killed)
         _record(recorder, jobs, over, keep)
@@ -230,7 +235,8 @@ def _agreed_runs(recorder: "Recorder", states: Path) -> list[Segment]:
     """Returns the runs in the list of states, after entering any rollback that only the recording knows."""
     with saving.take_directory(states) as lock:
         saved = files.read_history(states)
-        segments = with_lost_rollbacks(saved.segments, recorder.manifest.runs, recorder.run_ends())
+        ends = {run: end for run, _, end in recorder.row_ends()}
+        segments = with_lost_rollbacks(saved.segments, recorder.manifest.runs, ends)
         if lost := segments[len(saved.segments) :]:
             logger.warning(
                 "%s is older than the recording: it lacks the runs that went back to step %d, and their "

@@ -2,7 +2,7 @@
 
 import threading
 import time
-from collections.abc import Iterable, Iterator
+from collections.abc import Iterable, Iterator, Mapping
 from contextlib import contextmanager, suppress
 from typing import Literal, TypeAlias
 
@@ -54,10 +54,17 @@ class Printer:
         """The whole runs that have ended, and whose results have all been shown."""
         self.finished_run = ""
         """The latest run or leg, once that holds for it and for all before it."""
+        self.recorded: Mapping[tuple[str, str], int] | None = None
+        """How far an earlier command had recorded the job, if one had. It is by whole run and analysis."""
         self._command: AlertCommand | None = None
 
     def begin(self, analyses: Iterable[str], live_from: dict[tuple[str, str], int]) -> None:
         if self._live_from is None:
+            if self.recorded is not None:
+                live_from = {
+                    (run, analysis): min(step, self.recorded.get((legs.whole_run(run), analysis), 0))
+                    for (run, analysis), step in live_from.items()
+                }
             self._live_from = live_from
             self._command = AlertCommand(self._on_alert, analyses) if self._on_alert else None
 
@@ -123,7 +130,7 @@ def follow(client: Client, name: str, analyses: list[str], start: int | None, ou
     else:
         output.note(f"Waiting for results of {_listed(reading)}")
     watch = _Watch(job, analyses, output)
-    feed = JobFeed(analyses, max(0, start or 0), follows_name=True, is_strict=False)
+    feed = JobFeed(analyses, max(0, start or 0), follows_name=True, joins_jobs=True, is_strict=False)
     feed.follow(job.id)
     # The alerts that have come before the cluster is stopped still get their command.
     with suppress(ClusterStopped), FeedShell(client.directory, feed) as shell:

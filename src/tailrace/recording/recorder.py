@@ -154,17 +154,17 @@ class Recorder(Closable):
     def has_runs(self, runs: Iterable[Leg]) -> bool:
         return {run.id for run in self.manifest.runs}.issuperset(map(str, runs))
 
-    def run_ends(self) -> dict[str, int]:
-        """By run: the step after its last row, if it has any."""
+    def row_ends(self) -> list[tuple[str, str, int]]:
+        """Each run and analysis that has rows, with the step after the last. The least step comes first."""
 
-        def read(lock: storage.WriterLock) -> dict[str, int]:
-            ends: dict[str, int] = {}
-            for archive, run in product(self._open_archives(lock).values(), self.manifest.runs):
-                if (last := archive.steps.last(run.id)) is not None:
-                    ends[run.id] = max(ends.get(run.id, 0), last + 1)
-            return ends
+        def read(lock: storage.WriterLock) -> list[tuple[str, str, int]]:
+            return [
+                (run.id, analysis, last + 1)
+                for (analysis, archive), run in product(self._open_archives(lock).items(), self.manifest.runs)
+                if (last := archive.steps.last(run.id)) is not None
+            ]
 
-        return self._persist(read)
+        return sorted(self._persist(read), key=lambda end: end[2])
 
     def definitions(self) -> dict[str, Named]:
         """By analysis: the definition of its latest rows. Earlier releases have left no marks with it."""

@@ -1,6 +1,9 @@
 """`--notify`, as a user runs it."""
 
 import json
+from concurrent.futures import ThreadPoolExecutor
+from contextlib import ExitStack
+from itertools import islice
 
 import numpy as np
 import pytest
@@ -276,3 +279,47 @@ def test_dropped_results_blind_a_watch_that_was_paused_but_not_one_that_starts_l
             eventually(lambda: "fired" in [event["event"] for event in events(later_log)])
     assert events(log)[0]["event"] == "blind" and "dropped" in events(log)[0]["reason"]
     assert events(later_log)[0]["event"] == "fired"
+
+
+def test_a_recorder_that_is_run_again_tells_of_what_fired_meanwhile(cluster, client, recipe, tmp_path):
+    log, kept = tmp_path / "told", tmp_path / "kept"
+    options = "--name", "again", "--keep", kept, "--notify", f"cat >> {log}"
+    with Command("submit", cluster.address, recipe, *options) as first, ExitStack() as later:
+        first.line("Recording job")
+        with tailrace.Bridge(cluster.address, rank=0, size=1, arrays={"phi": BLOCK}) as bridge:
+            put_all(bridge, 9, 0)
+            eventually(lambda: events(log) and "hot" in tailrace.open_results(kept))
+            first.process.kill()
+            first.wait()
+            put_all(bridge, 9, 0)
+            assert len([*islice(client.job("again").results("hot"), 4)]) == 4
+            second = later.enter_context(Command("submit", cluster.address, recipe, *options))
+            second.line("Recording job")
+        assert second.wait() == 0
+    client.job("again").cancel()
+    assert [event["step"] for event in events(log) if event["event"] != "closed"] == [0, 2]
+
+
+def test_a_replacement_does_not_overtake_an_alert_that_is_behind(cluster, client, recipe, tmp_path):
+    log, gate = tmp_path / "told", tmp_path / "gate"
+    recipe.write_text(GATED.format(gate=str(gate), more="").replace("while", "if").replace("0.01", "1"))
+    assert run("submit", cluster.address, recipe, "--name", "behind")[0] == 0
+    with Command("watch", cluster.address, "behind", "--json", "--on-alert", f"cat >> {log}") as watch:
+        with tailrace.Bridge(cluster.address, rank=0, size=1, arrays={"phi": BLOCK}) as bridge:
+            put_all(bridge, 0)
+            watch.line('"step": 0')
+            put_all(bridge, *[9] * 10)
+            recipe.write_text(RECIPE)
+            assert run("submit", cluster.address, recipe, "--name", "behind", "--replace")[0] == 0
+            results = client.job("behind").results("hot")
+            with ThreadPoolExecutor() as pool:
+                first = pool.submit(next, results)
+                eventually(lambda: put_all(bridge, 9) or first.done())
+            gate.touch()
+        wanted = range(first.result().step + 1)
+        eventually(lambda: {json.loads(line)["step"] for line in watch.out[:]}.issuperset(wanted))
+        client.job("behind").cancel()
+        assert watch.wait() == 0
+    steps = [json.loads(line)["step"] for line in watch.out]
+    assert steps == sorted(steps)
+    assert [event["step"] for event in events(log)] == [1]

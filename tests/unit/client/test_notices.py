@@ -78,6 +78,26 @@ def test_a_window_that_must_fill_again_in_a_new_leg_is_blind(notices):
     assert told(notices, math.inf) == [("blind", 0)]
 
 
+@pytest.mark.parametrize(("warmups", "is_blind"), [(7, False), (15, True)])
+def test_a_window_with_a_hop_is_blind_in_a_new_leg_only_once_its_value_is_overdue(notices, warmups, is_blind):
+    for step, result in enumerate(
+        [*15 * ["warmup"], "ok", *7 * ["warmup"], "ok", *warmups * ["warmup"], "ok"]
+    ):
+        notices.see_result(
+            "hot", Result(step, None, result, QUIET, run=str(Leg("r", int(step > 25)))), [], step
+        )
+    assert told(notices, math.inf) == [("blind", 0)] * is_blind
+
+
+@pytest.mark.parametrize("statuses", ["ok failed warmup warmup", "ok skipped skipped skipped skipped failed"])
+def test_each_failing_alert_is_told_with_its_error_whatever_its_other_misses_are(notices, statuses):
+    for name in "hot", "cold":
+        for step, result in enumerate(statuses.split()):
+            notices.see_result(name, Result(step, None, result, QUIET, reason=f"{name} {result}"), [], step)
+    reasons = [notice["reason"] for notice in notices.take(9)]
+    assert [own for own in reasons if "failed" in own] == ["failed: hot failed", "failed: cold failed"]
+
+
 def test_an_alert_that_fails_is_named_although_skips_have_just_blinded_all(notices):
     for step, result in enumerate(3 * ["skipped"] + ["ok"] + 3 * ["failed"]):
         for name in "hot", "cold":

@@ -1,5 +1,6 @@
 """Decides what `--notify` tells of one simulation's job. It does no I/O, and time is an input."""
 
+from collections import defaultdict
 from collections.abc import Collection, Hashable, Mapping
 from dataclasses import dataclass
 from typing import Any, Literal, NamedTuple, TypeAlias
@@ -36,6 +37,41 @@ class _Wait(NamedTuple):
 
     step: int
     since: float
+
+
+@dataclass
+class _Sight:
+    """Which of one analysis' latest steps in a whole run have had no value, although one was due."""
+
+    leg: str = ""
+    """That of the latest value."""
+    warmups: int = 0
+    """Since that value."""
+    usual_warmups: int = 0
+    """Before that value."""
+    is_warm: bool = False
+    """Whether its first warm-up is over."""
+    misses: int = 0
+    failure: Result | None = None
+    """The first among those misses."""
+
+    def blinding(self, result: Result) -> Result | None:
+        """Returns the result to be told of, if this one makes it blind or is its first failure since."""
+        if result.status == "ok":
+            self.leg, self.usual_warmups, self.warmups = result.run, self.warmups, 0
+            self.is_warm, self.misses, self.failure = True, 0, None
+            return None
+        if result.status == "warmup":
+            self.warmups += 1
+            # A window with a hop is `warmup` between two values. In a new leg it may have to fill again.
+            is_hop = self.misses == 0 and (result.run == self.leg or self.warmups <= self.usual_warmups)
+            if is_hop or not self.is_warm:
+                return None
+        self.is_warm, self.misses = True, self.misses + 1
+        if is_first_failure := result.status == "failed" and self.failure is None:
+            self.failure = result
+        is_news = self.misses == BLIND_STEPS or (self.misses > BLIND_STEPS and is_first_failure)
+        return (self.failure or result) if is_news else None
 
 
 class _Pace:
@@ -89,10 +125,8 @@ class Notices:
         """The latest run whose cluster was said to be lost, unless that cluster has served it since."""
         self._is_alert: dict[str, bool] = {}
         """An analysis counts as an alert until it has had a value, since it may fail from the start."""
-        self._misses: dict[tuple[str, str], int] = {}
-        """By run and analysis, once its first warm-up is over: how many of the latest steps had no value."""
-        self._unbroken: set[tuple[str, str]] = set()
-        """The legs and analyses that have had a value, and have analysed every step since the latest."""
+        self._sights = defaultdict[tuple[str, str], _Sight](_Sight)
+        """By run and analysis."""
         self._waits: dict[str, _Wait] = {}
         """By analysis that owes results. The empty name stands for all of a job that is starting."""
         self._quiet: dict[tuple[NoticeKind, str, Hashable], _QuietTime] = {}
@@ -117,19 +151,9 @@ class Notices:
             alerts = [(analysis, alert) for alert in begun]
             self._tell("fired", run, now, "", alerts, value=result.value, **details)
         self._waits = {name: wait for name, wait in self._waits.items() if name not in (analysis, "")}
-        # A window with a hop is `warmup` between two values. One that has been broken must fill again.
-        is_unbroken = (result.run, analysis) in self._unbroken
-        if result.status == "warmup" and (is_unbroken or (run, analysis) not in self._misses):
-            return
-        if result.status == "ok":
-            self._unbroken.add((result.run, analysis))
-        else:
-            self._unbroken.discard((result.run, analysis))
-        misses = 0 if result.status == "ok" else self._misses.get((run, analysis), 0) + 1
-        self._misses[run, analysis] = misses
-        if misses == BLIND_STEPS and self._is_alert.get(analysis, True):
-            cause = analysis if result.status == "failed" else ""
-            self._tell("blind", run, now, f"{result.status}: {result.reason}", [cause], **details)
+        if (missed := self._sights[run, analysis].blinding(result)) and self._is_alert.get(analysis, True):
+            cause = analysis if missed.status == "failed" else ""
+            self._tell("blind", run, now, f"{missed.status}: {missed.reason}", [cause], **details)
 
     def see_missed(self, analysis: str, run: str, steps: range, now: float) -> None:
         """The cluster has dropped these results before they were read, and any of them may have fired."""

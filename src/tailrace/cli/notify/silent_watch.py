@@ -4,6 +4,7 @@ import threading
 import time
 from collections.abc import Iterator
 from contextlib import contextmanager, suppress
+from typing import TYPE_CHECKING
 
 from tailrace.cli.notify.notices import SILENT_S
 from tailrace.cli.notify.notifier import Notifier, Notify
@@ -17,6 +18,9 @@ from tailrace.protocol.control.status import JobStatus
 from tailrace.protocol.state import legs
 from tailrace.recording import Until
 
+if TYPE_CHECKING:
+    from tailrace.recording.recorder import Recorder
+
 
 class SilentWatch(threading.Thread):
     def __init__(self, address: str, job: str, timeout_s: float, notifier: Notifier) -> None:
@@ -27,6 +31,13 @@ class SilentWatch(threading.Thread):
         """The job that had the name before the submit."""
         self.error: Exception | None = None
         """What has ended the thread before the job's end."""
+
+    def start_after(self, recorder: "Recorder") -> None:
+        """If the directory has recorded the job before, then all that came after its rows is news."""
+        if self._earlier and self._earlier.id == recorder.manifest.job_id:
+            ends = recorder.row_ends()
+            self._output.recorded = {(legs.whole_run(run), analysis): end for run, analysis, end in ends}
+        self.start()
 
     def run(self) -> None:
         try:
@@ -91,9 +102,9 @@ class SilentWatch(threading.Thread):
 
 @contextmanager
 def notifying(notify: Notify, address: str, job: str, timeout_s: float) -> Iterator[SilentWatch]:
-    """Enter it before the submit, so that a run which ends at once is still told of."""
+    """Enter it and start the watch before the submit, so that a run which ends at once is still told of."""
     with Notifier(notify, address, job) as notifier:
-        (watch := SilentWatch(address, job, timeout_s, notifier)).start()
+        watch = SilentWatch(address, job, timeout_s, notifier)
         try:
             yield watch
         except ClusterError:
