@@ -43,3 +43,4 @@ It also missed a step that left a part for a whole slot, which cost the top job 
 ## Cost
 
 A slot is split into fewer parts if there is a middle job, but into at least four where it gave more.
+With eight buffers and messages that are now and then late, `_crowds_slots` costs a lower job about 3 steps in 1,000 [in the simulator](../testers/0.9-strict.md#two-differences-from-080).

@@ -17,4 +17,4 @@ The invitation was made just as the first rank put that step, and a rank that ho
 Submitting at 15 moments within one step, on one seed, did not force them either: each job began four steps later, which is just within the bound.
 
 `test_a_job_starts_promptly_though_a_rank_that_holds_the_gil_misses_one_turn` beside it forces a missed turn, by holding one rank's messages up for 50 ms at one put. The job then starts two steps late.
-It is an expected failure, and not a strict one, since the order of the ranks' puts is drawn.
+It is a strict expected failure. The order of the ranks' puts is drawn, but the job started late with each of 12 seeds.

@@ -62,12 +62,23 @@ CHECKS = {
     "waking": "waking {out} --seed {seed}",
     "combined": "mixed.combined {out} --seed {seed}",
     "scan": "mixed.scan {out} --seed {seed}",
+    "combined-one-leg": "mixed.combined {out} --seed {seed} --leg-steps 0",
+}
+CASES = ROOT / "tests/known/cases"
+CURED = {
+    "pool-full": "cut_off_pool_machine.py full",
+    "pool-newcomer": "cut_off_pool_machine.py newcomer",
+    "pool-time-limit": "pool_starts_a_worker_after_sigterm.py",
+}
+"""The cases of cured bugs for which the suite has no test on real processes."""
+COMMANDS = {name: ["-m", *f"tests.promises.{line}".split()] for name, line in CHECKS.items()} | {
+    name: [str(CASES / line.split()[0]), *line.split()[1:]] for name, line in CURED.items()
 }
 
 
 def has_passed(name: str, directory: Path, seed: int) -> bool:
-    line = "tests.promises." + CHECKS[name].format(out=name, seed=seed)
-    began, command = time.monotonic(), [sys.executable, "-m", *line.split()]
+    words = [word.format(out=name, seed=seed) for word in COMMANDS[name]]
+    began, command = time.monotonic(), [sys.executable, *words]
     environment = os.environ | {"PYTHONPATH": str(ROOT), "OPENBLAS_NUM_THREADS": "1"}
     with (directory / f"{name}.log").open("w") as log:
         check = subprocess.Popen(
@@ -81,7 +92,7 @@ def has_passed(name: str, directory: Path, seed: int) -> bool:
             check.wait(30)
     with suppress(ProcessLookupError):
         os.killpg(check.pid, signal.SIGKILL)
-    verdict = "kept" if check.returncode == 0 else f"FAILED: python -m {line}"
+    verdict = "kept" if check.returncode == 0 else f"FAILED: python {' '.join(words)}"
     print(f"{name}, {time.monotonic() - began:.0f} s: {verdict}", flush=True)
     return check.returncode == 0
 
@@ -90,10 +101,10 @@ def main() -> None:
     parser = argparse.ArgumentParser(description=__doc__)
     parser.add_argument("directory", type=Path, help="a new one, for the logs and the records")
     parser.add_argument("--seed", type=int, default=random.randrange(10**6), help="that of the first check")
-    parser.add_argument("--only", nargs="+", choices=CHECKS, default=CHECKS)
+    parser.add_argument("--only", nargs="+", choices=COMMANDS, default=COMMANDS)
     options = parser.parse_args()
     options.directory.mkdir(parents=True)
-    seeds = {name: options.seed + number for number, name in enumerate(CHECKS)}
+    seeds = {name: options.seed + number for number, name in enumerate(COMMANDS)}
     with ThreadPoolExecutor(max(1, len(os.sched_getaffinity(0)) // CORES_EACH)) as pool:
         checks = [pool.submit(has_passed, name, options.directory, seeds[name]) for name in options.only]
         failures = sum(not check.result() for check in as_completed(checks))

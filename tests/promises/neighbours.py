@@ -14,7 +14,7 @@ import time
 from collections import Counter
 from collections.abc import Iterator
 from concurrent.futures import ThreadPoolExecutor
-from contextlib import ExitStack, contextmanager
+from contextlib import ExitStack, contextmanager, nullcontext
 from functools import partial
 from pathlib import Path
 
@@ -127,10 +127,12 @@ def hangs(scene: Scene) -> str:
     return f"{scene.seen()}; {late}; suspended: {hung.suspended}; {Counter(states)}; close {close_s:.1f} s"
 
 
-def too_slow(times: float, priority: int, scene: Scene, period_s: float = PERIOD_S) -> str:
+def too_slow(
+    times: float, priority: int, scene: Scene, period_s: float = PERIOD_S, sums=sums_on_workers
+) -> str:
     """The ideal share is 1 / `times`. The first third is left out, while the window fills."""
     slow = dawdling(scene.phi[:, :1], times * period_s).sum(axis=(1, 2)) + scene.phi.sum(axis=(1, 2))
-    with sums_on_workers():
+    with sums():
         scene.submit("slow", slow, priority=priority)
     scene.play(steps := round(45 / period_s), period_s)
     scene.finish()
@@ -329,6 +331,7 @@ CASES = {  # Each has its field, and the alert's priority.
     "90-readers": (partial(many_readers, 90), LARGE, 0),
     "large-constant": (large_constant, Field(8, 31_500_000, heavy=1), 0),
     "small-worker": (small_worker, LARGE, 0),
+    "slow-below-with-sums": (partial(too_slow, 5, -1, sums=nullcontext), SMALL, 0),
     "ten-jobs": (ten_jobs, Field(64, 256), 1),
 }
 

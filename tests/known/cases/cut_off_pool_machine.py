@@ -6,6 +6,8 @@ In the control the machine is killed too.
 `behind`: the same, but the ranks run on that machine.
 
 `ranks`: a member runs on that machine, and its steps are to be accepted. The control has only two machines.
+
+`newcomer`: a member comes during the cut, and the other two machines are to serve it.
 """
 
 import ctypes
@@ -19,8 +21,9 @@ from extra import Network, Rank, np, tailrace, total, variant
 
 from tests.promises.harness.processes import send
 
-MODE = variant("full", "behind", "ranks")
+MODE = variant("full", "behind", "ranks", "newcomer")
 MACHINES = ["m1", "m2"] if CONTROL and MODE == "ranks" else ["m1", "m2", "m3"]
+PLACES = 4 if MODE == "newcomer" else 2
 PR_SET_CHILD_SUBREAPER = 36
 
 
@@ -42,16 +45,23 @@ def case(folder):
     cleanup.callback(lambda: send(signal.SIGKILL, processes_of([psutil.Process()])[1:]))
     pool = cleanup.enter_context(tailrace.Pool(folder / "scan"))
     pool.submit(running_sum, "flux", keep=folder / "kept")
-    words = sys.executable, "-m", "tailrace", "pool", pool.address, "--interface", "e0", "--places", 2
+    words = sys.executable, "-m", "tailrace", "pool", pool.address, "--interface", "e0", "--places", PLACES
     agents = [
         start(*network.on(name), *words, "--memory-limit", "1GB", "--machine", name) for name in MACHINES
     ]
     assert until(lambda: len(pool.machines()) == len(MACHINES))
-    names, place = "a" if MODE == "ranks" else "abc", () if MODE == "full" else network.on("m1")
+    names = "abc" if MODE in ("full", "behind") else "a"
+    place = network.on("m1") if MODE in ("behind", "ranks") else ()
     members = {name: Rank(pool.address, on=place, simulation=name) for name in names}
     assert all(member.wait_for_analysis(60) for member in members.values())
     play(members, 2)
     network.cut("m1", *MACHINES[1:], "here")
+    if MODE == "newcomer":
+        time.sleep(15)
+        newcomer = Rank(pool.address, simulation="b")
+        is_served = until(lambda: newcomer.put({"u": np.ones(8)}, settle=0.5) == "accepted", 45)
+        seats = {member.name: (member.state, member.machines) for member in pool.members()}
+        return is_served, "a step of b to be accepted within 45 s", seats
     if MODE == "ranks":
         play(members, 35)
         latest = [*members["a"].statuses().values()][-30:-5]

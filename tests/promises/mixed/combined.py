@@ -112,12 +112,17 @@ class Combined(Campaign):
             lambda: (own := self._client.job("safety").run) and own.partition("+")[0] != run.id and own
         )
         run.earlier_ids, run.id = run.ids, newer.partition("+")[0]
-        say(f"the new cluster has the run before step {ranks.next_step}")
-        if end != "retired":
-            run.at_risk |= {*range(saved + 1, ranks.next_step)}
+        say(f"the new cluster has the run before step {(formed_before := ranks.next_step)}")
         send(signal.SIGKILL, pids if end == "silent" else [])
         self._record.faults.append((f"cluster-{end}", struck_at, time.time()))
         self._await_repair(ranks)
+        alert = next(reading for reading in self._record.readings if reading.source == "safety")
+        first = next(got for got in alert.results if got.run == run.id)
+        if end != "retired":
+            run.at_risk |= {*range(saved + 1, min(first.step, formed_before))}
+        # Ranks that redistribute hand in nothing, and a silence takes them a while to notice.
+        if end == "killed" and not self._options.leg_steps:
+            assert first.status == "ok" and first.step < formed_before, f"no step was handed in: {first}"
 
 
 if __name__ == "__main__":

@@ -71,11 +71,12 @@ def _is_right(got: Got, value) -> bool:
 def _of_values(reading: Reading, results: list[Got], history: list, record: Record) -> Iterator[str]:
     """The `history` has the steps that were used, with those of these `results`.
 
-    A value may lack those that it names, if a cluster's end had put them at risk.
+    A value may lack those that it names, if a cluster's end had put them at risk in the run that put them.
     """
-    at_risk, expected = {step for run in record.runs for step in run.at_risk}, {}
+    at_risk = {id(run.steps[step]) for run in record.runs for step in run.at_risk & run.steps.keys()}
+    expected = {}
     for gaps in {_lacking(got) for got in results}:
-        covered = [(step, put) for step, put in history if step not in gaps & at_risk]
+        covered = [(step, put) for step, put in history if not (step in gaps and id(put) in at_risk)]
         expected[gaps] = [
             *zip(covered, models.values(reading.analysis, covered, record.repeats), strict=True)
         ]
@@ -99,7 +100,12 @@ def _unseen(reading: Reading, run: Run, record: Record) -> set[int]:
 
 def _of_reading(reading: Reading, record: Record) -> Iterator[str]:
     is_highest = reading.priority == max(other.priority for other in record.readings)
-    if not reading.is_cancelled and not any(got.status == "ok" for got in reading.results):
+    # One passing dict may have all of its steps skipped, but not all such dicts.
+    passing = [
+        other for other in record.readings if other.is_cancelled and other.analysis == reading.analysis
+    ]
+    alike = passing if reading.is_cancelled else [reading]
+    if not any(got.status == "ok" for other in alike for got in other.results):
         yield f"unattended: {reading.source} {reading.analysis} never had a value"
     history = []
     for number, run in enumerate(record.runs):

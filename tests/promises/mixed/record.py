@@ -30,7 +30,7 @@ class Run(Struct):
     earlier_ids: list[str] = field(default_factory=list)
     """Those that it had on clusters that have been replaced."""
     at_risk: set[int] = field(default_factory=set)
-    """The steps that a whole cluster's sudden end may cost: those from its last save until the next one."""
+    """What a whole cluster's sudden end may cost: the steps between its last save and the next's first."""
 
     @property
     def ids(self) -> list[str]:

@@ -82,6 +82,21 @@ def test_a_value_may_lack_only_the_steps_at_risk_that_it_names(record, reason, a
     assert broken(record) == found
 
 
+def test_a_step_at_risk_excuses_no_other_runs_step_of_that_number(record):
+    record.runs[1].at_risk = {1}
+    last = record.readings[0].results[-1]
+    last.value, last.reason = row_sums(10, 13), "the value lacks step 1"
+    assert broken(record) == {"whole"}
+
+
+def test_passing_dicts_are_caught_if_none_ever_has_a_value(record):
+    record.readings.append(Reading("dict", "total", 0, is_cancelled=True))
+    assert broken(record) == {"unattended"}
+    results = [Got("first", 1, "ok", "", row_sums(11), 0.0)]
+    record.readings.append(Reading("dict", "total", 0, results, is_cancelled=True))
+    assert not broken(record)
+
+
 @pytest.mark.parametrize(
     ("fired", "ending", "found"),
     [

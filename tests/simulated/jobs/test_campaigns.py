@@ -494,6 +494,8 @@ def test_a_restarts_time_confirms_or_rules_out_its_only_candidate(tmp_path, cloc
     put_and_end(campaign, "empty", range(2, 2), 0)
     last = put_and_end(campaign, "last", range(4, 14), clock, fault)
     assert chunked_values(campaign)[13] == expected("chunked", last if clock else first + last, Edition())
+    runs = files.read_history(tmp_path).segments
+    assert [*snapshots.surviving(runs)] == [runs[-1].run, *(() if clock else [runs[0].run])]
 
 
 def test_a_restart_does_not_follow_a_closed_trial_where_production_has_gone_on_unsaved(tmp_path):

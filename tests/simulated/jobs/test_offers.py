@@ -63,7 +63,7 @@ def test_a_job_comes_is_replaced_and_goes_promptly_and_costs_an_alert_nothing(pe
     "misses_turn",
     [
         False,
-        pytest.param(True, marks=pytest.mark.xfail(strict=False, raises=AssertionError, reason="bug 2964")),
+        pytest.param(True, marks=pytest.mark.xfail(strict=True, raises=AssertionError, reason="bug 2964")),
     ],
 )
 def test_a_job_starts_promptly_though_a_rank_that_holds_the_gil_misses_one_turn(misses_turn, monkeypatch):

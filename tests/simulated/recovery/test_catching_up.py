@@ -2,22 +2,28 @@
 
 from itertools import accumulate
 
+import pytest
+
 from tests.simulated import users
 from tests.simulated.scenario import LONG_S
 from tests.simulated.story import SIZE, Story
 
 
-def in_a_new_cluster(analysis="total"):
-    """Returns the story once its ranks have formed a new run, and the steps that are pending then."""
-    story = Story(analysis=analysis)
+def replace_cluster(story):
     world, cluster = story.world, story.cluster
-    world.run(5)
-    for node in [cluster.scheduler, *cluster.workers]:
+    for node in [cluster.scheduler, *cluster.workers[-2:]]:
         world.lose_power(node)
     cluster.restart_scheduler(lost_timeout_ticks=160)
     cluster.add_worker()
     cluster.add_worker()
     assert world.run(LONG_S, lambda: cluster.scheduler.machine.placement.run)
+
+
+def in_a_new_cluster(analysis="total"):
+    """Returns the story once its ranks have formed a new run, and the steps that are pending then."""
+    story = Story(analysis=analysis)
+    story.world.run(5)
+    replace_cluster(story)
     pending = by_rank(story, "pending")
     story.half_told = set.union(*pending) - set.intersection(*pending)
     assert story.half_told <= {got.step for got in story.results if got.status == "ok"}
@@ -52,6 +58,35 @@ def test_the_steps_that_were_put_after_the_loss_are_analysed_and_none_is_publish
     assert [*values.values()] == [*accumulate(users.total(SIZE, step) for step in values)]
     assert set(late) <= set(steps_with(story, "accepted"))
     assert steps_with(story, "pending") == pending[: -len(late)]
+
+
+def amid_the_hand_in():
+    """Returns the story once the first held step has a result, the last held step, and the results."""
+    story, pending = in_a_new_cluster()
+    results = story.submit(150, "total").reading.results
+    assert story.world.run(LONG_S, lambda: results)
+    assert results[-1].step < pending[-1]
+    return story, pending[-1], results
+
+
+@pytest.mark.parametrize("victim", ["scheduler", "worker"])
+def test_a_crash_while_the_ranks_hand_their_steps_in_costs_none_of_them(victim):
+    story, last, results = amid_the_hand_in()
+    story.world.kill(story.cluster.scheduler if victim == "scheduler" else story.cluster.workers[-1])
+    if victim == "scheduler":
+        story.cluster.restart_scheduler()
+    assert story.world.run(LONG_S, lambda: results[-1].step >= last)
+    held = range(results[0].step, last + 1)
+    totals = accumulate(users.total(SIZE, step) for step in held)
+    assert [(got.step, got.value) for got in results[: len(held)]] == [*zip(held, totals, strict=True)]
+
+
+def test_no_step_is_published_twice_if_the_new_cluster_is_lost_too_while_they_do():
+    story, _, results = amid_the_hand_in()
+    replace_cluster(story)
+    values = values_until_live(story, "total")
+    assert min(values) > max(got.step for got in results)
+    assert [*values.values()] == [*accumulate(users.total(SIZE, step) for step in values)]
 
 
 def test_a_job_that_reads_other_elements_gets_none_of_them_and_goes_on_with_the_live_steps():

@@ -129,7 +129,7 @@ def test_a_higher_priority_has_the_link_to_itself_in_the_middle_of_a_lower_ones_
     path.run(0.5)
     began_at = path.put(4_000_000 // high_ranks, high)
     path.run(2.1)
-    assert path.last_finished_at(high) - began_at < 0.4 + 1.5 * SHORT_QUEUE_S
+    assert path.last_finished_at(high) - began_at < 0.4 + SHORT_QUEUE_S + POLL_S
     assert path.last_finished_at(low) < 2.6
 
 
