@@ -19,7 +19,8 @@ The new recorder needs no signal, since it saves every step while all workers re
 
 ## Test
 
-`tests/unit/pool/test_leaving.py`. The tester's script passed four of four runs.
+`tests/unit/pool/test_leaving.py`. The tester's script passed four of four runs. It is now `test_a_time_limit_that_reaches_two_machines_a_moment_apart_saves_every_step` in `tests/promises/short/test_pools.py`, which fails without the fix.
+That waits for the save where the script killed everything after 14 s, and it also checks the last sum. The script itself is the long check `pool-time-limit`.
 
 ## Cost
 

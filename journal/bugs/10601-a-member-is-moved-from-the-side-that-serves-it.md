@@ -1,6 +1,6 @@
 # 10601: A pool moves a member away from the side of a cut that serves it
 
-State: open. Harm: stops. Found by [the second tester of pools](../testers/0.9-second-pool.md), a model.
+State: fixed. Harm: stops. Found by [the second tester of pools](../testers/0.9-second-pool.md), a model.
 
 ## How it showed
 
@@ -15,8 +15,14 @@ The planner moves every member from a machine that is cut off, whichever side it
 
 ## Fix
 
-None was tried. A member could stay as long as its scheduler on that machine hears its ranks.
+A member keeps its workers if its cluster's log names only machines that are cut off, and its home joins them ([10600](10600-a-cut-off-machine-stays-home.md)).
+It is still moved if its ranks have lost that cluster, which rank 0 already says through the folder, by asking for a place. So `--lost-timeout` can still give those workers up.
+
+## Cost
+
+Such a member keeps its places on the other side, where its workers are of no use until the cut heals.
 
 ## Test
 
-`tests/known/cases/cut_off_pool_machine.py ranks` is expected to fail.
+`test_a_member_that_is_cut_off_with_one_of_its_workers_goes_on_there_and_is_saved` in `tests/promises/short/test_pools.py`, which failed before the fix, and `test_a_member_stays_behind_a_cut_for_as_long_as_its_ranks_reach_it_there` in `tests/unit/pool/test_seating.py`.
+The tester's case passed too.

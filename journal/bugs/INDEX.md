@@ -2,7 +2,7 @@
 
 This page is generated. [The README](README.md) explains it.
 
-## Open: 42
+## Open: 41
 
 | Number | Bug | Harm |
 |---|---|---|
@@ -37,7 +37,6 @@ This page is generated. [The README](README.md) explains it.
 | [9602](9602-state-may-not-share-a-factory.md) | A state is refused for the factory of its `defaultdict` | stops |
 | [10203](10203-new-workers-get-ranks-while-cold.md) | New workers get ranks before they have loaded the jobs | stops |
 | [10552](10552-a-rank-that-holds-the-gil-notices-a-cut-late.md) | A rank whose solver holds the GIL notices a cut late | stops |
-| [10601](10601-a-member-is-moved-from-the-side-that-serves-it.md) | A pool moves a member away from the side of a cut that serves it | stops |
 | [10603](10603-a-middle-job-still-skips-for-a-flood.md) | A job between the top one and a flood still skips a few steps | promise |
 | [11004](11004-legs-starve-a-long-step.md) | A lower job never finishes a step that takes longer than a leg | stops |
 | [11400](11400-a-rack-with-the-slurm-scripts-node-loses-steps.md) | The loss of a rack with a Slurm job's first node can lose accepted steps | lost |
@@ -49,7 +48,7 @@ This page is generated. [The README](README.md) explains it.
 | [11406](11406-a-second-hung-machine-costs-90-seconds.md) | A second machine on which tasks hang costs 90 s | stops |
 | [11407](11407-a-failover-waits-for-a-stalled-file-system.md) | A failover waits for as long as the contact file's file system is stalled | stops |
 
-## Partly fixed: 63
+## Partly fixed: 62
 
 | Number | Bug | Harm |
 |---|---|---|
@@ -113,11 +112,10 @@ This page is generated. [The README](README.md) explains it.
 | [9401](9401-old-state-goes-on-on-a-single-block.md) | An earlier release's state behind values for each block goes on on a single block | wrong |
 | [10200](10200-slow-ranks-set-off-a-run-of-detours.md) | A slow machine of ranks sets off a run of detours | stops |
 | [10351](10351-a-job-between-skips-for-a-lower-flood.md) | A job between the top one and a flood skips for the flood's sake | promise |
-| [10600](10600-a-cut-off-machine-stays-home.md) | In a full pool, a machine that is cut off stays its members' home | lost |
 | [10700](10700-full-cores-crowd-the-ranks-onto-few-workers.md) | On full cores, the ranks crowd onto ever fewer workers | stops |
 | [11300](11300-errors-of-skewed-series-cover-too-seldom.md) | Two errors cover the mean of a skewed series too seldom | wrong |
 
-## Fixed: 1416
+## Fixed: 1418
 
 | Number | Bug | Harm |
 |---|---|---|
@@ -1521,6 +1519,8 @@ This page is generated. [The README](README.md) explains it.
 | [10502](10502-a-refusal-for-a-missing-directory-stands.md) | A refusal for a missing directory stands when the directory is back | stops |
 | [10550](10550-ranks-wait-in-a-held-workers-lobby.md) | Ranks wait in the lobby of a worker that is held down | stops |
 | [10551](10551-a-reset-strands-a-step-behind-the-gil.md) | A reset strands a step while the solver holds the GIL | promise |
+| [10600](10600-a-cut-off-machine-stays-home.md) | In a full pool, a machine that is cut off stays its members' home | lost |
+| [10601](10601-a-member-is-moved-from-the-side-that-serves-it.md) | A pool moves a member away from the side of a cut that serves it | stops |
 | [10602](10602-a-pool-gives-a-worker-its-second-signal.md) | A pool gives a retiring worker its second signal | lost |
 | [11000](11000-false-blind-after-a-leg.md) | `--notify` calls a sound alert on a spectrum blind after each redistribution | untold |
 | [11001](11001-a-restarted-recorder-tells-no-firing.md) | A killed `submit --keep --notify` that is run again tells nothing of a firing in between | untold |

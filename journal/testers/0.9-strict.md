@@ -53,7 +53,7 @@ All 67 expected failures of the suite were run with `--runxfail`. Each failed wh
 | `test_takeover.py`, an old worker that answers calls | It was deleted, and still passes. The test in which no silent worker is given up covers it. **With `--lost-timeout` it differs:** see below. |
 | The pool's tests of `9d97844d` | Yes. All three new tests fail with the fix taken out. |
 | The pool's case `full`, in `f4c7aa1d` | No. Nothing ran it any more. **Restored** as the long check `pool-full`. |
-| The cases of 8505 and 10102, which [a tester](0.9-second-pool.md) found replaced by less | **Restored** as `pool-newcomer` and `pool-time-limit`. All three fail on 0.8.0, and pass now. |
+| The cases of 8505 and 10102, which [a tester](0.9-second-pool.md) found replaced by less | **Restored** as `pool-newcomer` and `pool-time-limit`. All three fail on 0.8.0, and pass now. `pool-full` and `pool-newcomer` have since become tests in `tests/promises/short/test_pools.py`. |
 
 ## Later changes by others
 

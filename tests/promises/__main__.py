@@ -65,12 +65,8 @@ CHECKS = {
     "combined-one-leg": "mixed.combined {out} --seed {seed} --leg-steps 0",
 }
 CASES = ROOT / "tests/known/cases"
-CURED = {
-    "pool-full": "cut_off_pool_machine.py full",
-    "pool-newcomer": "cut_off_pool_machine.py newcomer",
-    "pool-time-limit": "pool_starts_a_worker_after_sigterm.py",
-}
-"""The cases of cured bugs for which the suite has no test on real processes."""
+CURED = {"pool-time-limit": "pool_starts_a_worker_after_sigterm.py"}
+"""The cases of cured bugs that set a limit in seconds, which the suite's own test does not."""
 COMMANDS = {name: ["-m", *f"tests.promises.{line}".split()] for name, line in CHECKS.items()} | {
     name: [str(CASES / line.split()[0]), *line.split()[1:]] for name, line in CURED.items()
 }

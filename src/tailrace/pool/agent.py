@@ -26,9 +26,10 @@ from tailrace.pool.folder import POLL_S, SILENT_S, PoolFolder, PoolJob
 from tailrace.pool.hosting import JOB, SCHEDULER, Home
 from tailrace.pool.processes import Processes
 from tailrace.pool.reach import NetworkWatch
-from tailrace.pool.seating import MemberSeat, PoolMachine, SeatingPlan, next_plan
+from tailrace.pool.seating import MemberSeat, PoolMachine, SeatingPlan, Serving, next_plan
 from tailrace.preload import ONE_THREAD
 from tailrace.recording.members import JSON_FILES
+from tailrace.scheduler.leadership.folder import LogFolder
 from tailrace.scheduler.placement.assignment import MACHINE_SHARE
 from tailrace.worker.execution import executors
 from tailrace.worker.process import PATIENCE_S, RETIRE
@@ -136,6 +137,10 @@ class Agent:
         """Whether a successor has taken the machine's lease and processes, while this agent was paused."""
         return self._lock.has_successor()
 
+    @property
+    def is_cut_off(self) -> bool:
+        return self._reach.is_cut_off
+
     def _leave(self, *_: object) -> None:
         self._signalled_at = self._signalled_at or time.monotonic()
         self.is_stopped, self.is_leaving = self.is_stopped or self._heeds_second_signal, True
@@ -170,10 +175,10 @@ class Agent:
             idle=idle,
             ended=ended,
             deserted=[cluster for cluster, home in homes.items() if home.is_deserted],
-            unheard=[cluster for cluster, home in homes.items() if home.is_unheard],
             address=self._reach.address,
+            unreached=self._reach.unreached,
             reaches_most=self._reach.reaches_most,
-            is_cut_off=self._reach.is_cut_off,
+            is_cut_off=self.is_cut_off,
         )
         if machine != self._announced or time.monotonic() >= self._renewed_at + storage.RENEWAL_S:
             contact.write(self._file, machine)
@@ -201,12 +206,20 @@ class Agent:
                 machines = self.pool.machines(now)
                 known = {*plan.seats, *plan.queue}
                 requests = {key for key in self.pool.requests() if key in known or self.pool.description(key)}
-                following = next_plan(plan, machines, requests, partial(secrets.token_hex, 8))
+                is_cut = any(machine.unreached for machine in machines)
+                serving = {own.cluster: self._serving(own.cluster) for own in plan.seats.values() if is_cut}
+                following = next_plan(plan, machines, requests, serving, partial(secrets.token_hex, 8))
                 if following != plan:
                     lock.replace_file(self.pool.plan_file, msgspec.json.encode(following))
                     for key in known - {*following.seats, *following.queue}:
                         self.pool.forget_launches(key)
                 time.sleep(POLL_S)
+
+    def _serving(self, cluster: str) -> Serving:
+        with suppress(ClusterError):  # One member's log must not hold up the others.
+            if latest := LogFolder(self.pool.clusters / cluster / "contact.json").read():
+                return Serving([worker.machine for worker in latest.roster.members], bool(latest.roster.run))
+        return Serving()
 
     def _sweep(self, plan: SeatingPlan, now: float) -> None:
         """Removes the files of simulations and watches that have died, and the folders of ended clusters."""
@@ -265,7 +278,7 @@ class Attendant(threading.Thread):
                 self.home = Home(
                     self._agent.pool, self._key, self._folder, processes, host or "127.0.0.1", lost_timeout_s
                 )
-            self.home.turn(seat, jobs, is_leaving)
+            self.home.turn(seat, jobs, is_leaving, is_cut_off=self._agent.is_cut_off)
             if self.home.has_ended:
                 return
         else:

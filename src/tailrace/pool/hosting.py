@@ -58,15 +58,15 @@ class Home:
         """Whether the cluster only stays for results that are in its memory alone."""
         self.is_deserted = False
         """Whether it has no simulation, and none of the workers that it had, so that it can only wait."""
-        self.is_unheard = False
-        """Whether no scheduler answered the last turn."""
         self.has_ended = False
         self._offered_at: float | None = None
         """When the jobs were first given to the cluster."""
         self._due_at: float | None = None
         """Since when the cluster could be stopped. A watch that is stuck holds its place only for a while."""
 
-    def turn(self, seat: MemberSeat, jobs: Mapping[str, PoolJob], is_leaving: bool) -> None:
+    def turn(
+        self, seat: MemberSeat, jobs: Mapping[str, PoolJob], is_leaving: bool, *, is_cut_off: bool = False
+    ) -> None:
         """A machine that is leaving starts no scheduler, but its cluster keeps its jobs and recorders."""
         if is_leaving and not self.is_open:  # No rank has seen the cluster, so the member may get another.
             self.has_ended = True
@@ -80,7 +80,6 @@ class Home:
             overview = loops.call(client.directory.describe_once())
         except ClusterError:
             self.is_idle = self.is_deserted = False
-            self.is_unheard = True
             if not is_leaving:  # It refuses to start while another scheduler answers.
                 storage.make_folders(self._cluster)
                 work = partial(
@@ -92,10 +91,12 @@ class Home:
                 )
                 self._processes.start(SCHEDULER, work)
             return
-        self.is_unheard = False
         silent_s = min((silence.seconds for silence in overview.absent), default=0.0)
         self.is_deserted = overview.is_learning and not is_requested and silent_s >= folder.SILENT_S
         if overview.is_learning or not self._description:
+            return
+        if is_cut_off and not (self.is_open or client.directory.placement.run):
+            self._stop(client, client.directory.placement)  # Its workers cannot gather, so it makes way.
             return
         # Another machine may have been home during a pause. Whatever the placement has is in these files.
         self._given = folder.read(self._given_file, dict[str, PoolJob]) or {}

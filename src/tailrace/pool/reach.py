@@ -23,12 +23,14 @@ class NetworkWatch(Closable):
         self._pool, self._machine, self._port = pool, machine, loops.reserve(host, 0)
         self.address = contact.join(hosts.advertised(host, socket.gethostname()), self._port.getsockname()[1])
         self.reaches_most = self.is_cut_off = False
+        self.unreached: list[str] = []
         self._doubted_since: float | None = None
 
     def look(self) -> None:
         machines = self._pool.machines(self._pool.machine_file(self._machine).stat().st_mtime)
         others = [own for own in machines if own.address and own.name != self._machine]
-        self.judge(others, loops.call(_count_reached(others)), time.monotonic())
+        self.unreached = loops.call(_unreached(others))
+        self.judge(others, len(others) - len(self.unreached), time.monotonic())
 
     def judge(self, others: Sequence[PoolMachine], reached: int, now: float) -> None:
         """It is cut off only if most machines reach each other, since it may otherwise be the sound one."""
@@ -43,8 +45,9 @@ class NetworkWatch(Closable):
         self._port.close()
 
 
-async def _count_reached(machines: Sequence[PoolMachine]) -> int:
-    return sum(await asyncio.gather(*(_reaches(*contact.split(own.address)) for own in machines)))
+async def _unreached(machines: Sequence[PoolMachine]) -> list[str]:
+    answers = await asyncio.gather(*(_reaches(*contact.split(own.address)) for own in machines))
+    return [own.name for own, is_reached in zip(machines, answers, strict=True) if not is_reached]
 
 
 async def _reaches(host: str, port: int) -> bool:

@@ -25,10 +25,10 @@ class PoolMachine(Struct, frozen=True):
     """The clusters that it has stopped, and that the plan may still name."""
     deserted: list[str] = []
     """The clusters that it is home to, which have no simulation, and only wait for their silent workers."""
-    unheard: list[str] = []
-    """The clusters that it is home to, whose scheduler does not answer it."""
     address: str = ""
     """Where the other agents test their way to it."""
+    unreached: list[str] = []
+    """The machines that its latest test has missed."""
     reaches_most: bool = False
     is_cut_off: bool = False
     """Whether it has long been out of touch with most machines, though it reaches the folder."""
@@ -67,11 +67,24 @@ class SeatingPlan(Struct, frozen=True):
     """The pool's own, so that a copy of the folder does not pass for it."""
 
 
+class Serving(Struct, frozen=True):
+    """What a cluster's log says, which both sides of a cut can read."""
+
+    machines: list[str] = []
+    """Those whose workers serve it."""
+    has_had_run: bool = False
+
+
 def next_plan(
-    plan: SeatingPlan, machines: Sequence[PoolMachine], requests: Collection[str], new_id: Callable[[], str]
+    plan: SeatingPlan,
+    machines: Sequence[PoolMachine],
+    requests: Collection[str],
+    serving: Mapping[str, Serving],
+    new_id: Callable[[], str],
 ) -> SeatingPlan:
     """`machines` are those that are alive, and at least one is. Seated members come before waiting ones.
 
+    `serving` is by cluster, and is needed only while some machine misses another.
     A deserted cluster comes last, since its new workers hold nothing, and it may wait for ever.
     """
     by_name = {machine.name: machine for machine in machines}
@@ -82,7 +95,11 @@ def next_plan(
     served = {member: seat for member, seat in seats.items() if member not in deserted}
     room = _Room(by_name, served.values())
     idle_clusters = {cluster for machine in machines for cluster in machine.idle}
-    seats |= {member: room.mended(seat, seat.cluster in idle_clusters) for member, seat in served.items()}
+    for member, seat in served.items():
+        logged = serving.get(seat.cluster, Serving())
+        is_lost_to_ranks = logged.has_had_run and member in requests
+        side = [] if is_lost_to_ranks else [by_name[name] for name in logged.machines if name in by_name]
+        seats[member] = room.on_side(seat, side, seat.cluster in idle_clusters)
 
     waiting = dict.fromkeys([*plan.queue, *sorted(requests)])
     queue = [member for member in waiting if member in requests and member not in seats]
@@ -131,7 +148,19 @@ class _Room:
         home = seat.home if seat.home in self._staying else self._home_of(seat, workers)
         return replace(seat, home=home, workers=workers)
 
-    def mended(self, seat: MemberSeat, is_idle: bool) -> MemberSeat:
+    def on_side(self, seat: MemberSeat, side: list[PoolMachine], is_idle: bool) -> MemberSeat:
+        """Mends the seat, but keeps it on the `side` of a cut where its cluster goes on, if one is known.
+
+        Workers that are cut off could not hand their copies over. The home has the recorders, and no place.
+        """
+        home = self._home_of(seat, [machine.name for machine in side])
+        if side and all(machine.is_cut_off for machine in side):
+            return replace(seat, home=home, workers=[name for name in seat.workers if name in self._machines])
+        mended = self._mended(seat, is_idle)
+        is_parted = side and all(mended.home in machine.unreached for machine in side)
+        return replace(mended, home=home) if is_parted else mended
+
+    def _mended(self, seat: MemberSeat, is_idle: bool) -> MemberSeat:
         """Makes up for machines that take no members as far as there is room, and spreads a crowded seat.
 
         An idle cluster would keep a leaving machine for good, so it makes do with its other workers.
@@ -147,10 +176,6 @@ class _Room:
         return replace(seat, home=self._home_of(seat, workers), workers=workers)
 
     def _home_of(self, seat: MemberSeat, workers: list[str]) -> str:
-        """A home needs no place, so it leaves a machine that is cut off, unless its cluster goes on there."""
-        home = self._machines.get(seat.home)
-        if home and home.is_cut_off and seat.cluster in home.unheard:
-            workers = [name for name in workers if not self._machines[name].is_cut_off] or workers
         choices = workers or self._staying or [*self._machines]
         return seat.home if seat.home in choices else choices[0]
 

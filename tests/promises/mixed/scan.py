@@ -59,6 +59,15 @@ class Machines(ExitStack):
         send(signal.SIGSTOP, self._pids(host))
         send(signal.SIGKILL, self._pids(host))
 
+    def terminate(self, host: str) -> None:
+        """As Slurm does at a time limit, it signals the command and then all its processes, twice.
+
+        Listing those can take seconds, after which a second signal would mean "stop at once".
+        """
+        command = self._commands[host]
+        send(signal.SIGTERM, 2 * [command.process.pid])
+        send(signal.SIGTERM, 2 * command.pids[1:])
+
     def pause(self, host: str):
         return paused(self._pids(host))
 

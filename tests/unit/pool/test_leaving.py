@@ -24,6 +24,7 @@ def test_no_worker_that_starts_as_the_signal_comes_goes_on_serving(tmp_path, mom
     own = SimpleNamespace(
         pool=PoolFolder(tmp_path), settings=settings, plan=SeatingPlan({"a": SEAT}), is_leaving=False
     )
+    own.is_cut_off = False
     started = set()
 
     def signal_if(now):
@@ -36,7 +37,7 @@ def test_no_worker_that_starts_as_the_signal_comes_goes_on_serving(tmp_path, mom
     processes = mock.Mock(running=started.copy, start=start)
     with mock.patch.object(agent, "Processes", return_value=processes):
         attendant = agent.Attendant(own, SEAT.cluster)
-    attendant.home = mock.Mock(has_ended=False, turn=lambda *_: signal_if("in the home's turn"))
+    attendant.home = mock.Mock(has_ended=False, turn=lambda *_, **__: signal_if("in the home's turn"))
     attendant._turn(SEAT, {})
     attendant._turn(SEAT, {})
     signal_if("a turn later")

@@ -7,7 +7,7 @@ from itertools import count
 import pytest
 from msgspec.structs import replace
 
-from tailrace.pool.seating import PoolMachine, SeatingPlan, next_plan
+from tailrace.pool.seating import PoolMachine, SeatingPlan, Serving, next_plan
 
 IDS = map(str, count())
 
@@ -16,8 +16,10 @@ def machine(name, places=2, rack="", **others):
     return PoolMachine(name, rack, places, 2, **others)
 
 
-def planned(plan, machines, *requests):
-    return next_plan(plan, machines, requests, IDS.__next__)
+def planned(plan, machines, *requests, serving=(), has_had_run=True):
+    """`serving` has the machines that any cluster's log names."""
+    logs = {seat.cluster: Serving([*serving], has_had_run) for seat in plan.seats.values()}
+    return next_plan(plan, machines, requests, logs, IDS.__next__)
 
 
 def workers(plan):
@@ -102,16 +104,32 @@ def test_a_machine_that_is_cut_off_gets_no_newcomer_and_its_members_move():
     assert (workers(plan), plan.seats["x"].home) == ({"x": ["b", "c"], "y": ["b", "c"]}, "b")
 
 
-@pytest.mark.parametrize(
-    ("is_cut_off", "is_unheard", "home"), [(True, True, "b"), (True, False, "a"), (False, True, "a")]
-)
-def test_in_a_full_pool_a_home_moves_only_if_it_is_cut_off_from_its_cluster(is_cut_off, is_unheard, home):
+@pytest.mark.parametrize("cut_off", ["a", "b", ""])
+@pytest.mark.parametrize(("serving", "home"), [("a", "a"), ("b", "b"), ("ab", "a"), ("", "a")])
+def test_in_a_full_pool_a_home_moves_only_to_where_its_cluster_goes_on(cut_off, serving, home):
     sound = [machine("a", 1), machine("b", 1)]
     plan = planned(SeatingPlan(), sound, "x")
-    unheard = [plan.seats["x"].cluster] if is_unheard else []
-    plan = planned(plan, [machine("a", 1, is_cut_off=is_cut_off, unheard=unheard), machine("b", 1)])
+    split = [machine(own, 1, is_cut_off=own == cut_off, unreached=[other]) for own, other in ("ab", "ba")]
+    plan = planned(plan, split, serving=serving)
     assert (workers(plan), plan.seats["x"].home) == ({"x": ["a", "b"]}, home)
-    assert planned(plan, sound) == plan
+    assert planned(plan, split, serving=serving) == planned(plan, sound) == plan
+
+
+@pytest.mark.parametrize(("unreached", "home"), [(["a"], "b"), ([], "a")])
+def test_a_home_is_on_a_leaving_machine_if_the_cluster_there_reaches_no_other(unreached, home):
+    plan = planned(SeatingPlan(), [machine("a"), machine("b")], "x")
+    plan = planned(plan, [machine("a"), machine("b", is_leaving=True, unreached=unreached)], serving="b")
+    assert plan.seats["x"].home == home
+
+
+def test_a_member_stays_behind_a_cut_for_as_long_as_its_ranks_reach_it_there():
+    plan = planned(SeatingPlan(), [machine(name) for name in "abc"], "x")
+    split = [machine("a"), machine("b", is_cut_off=True), machine("c")]
+    plan = planned(plan, split, serving="b")
+    assert (workers(plan), plan.seats["x"].home) == ({"x": ["a", "b"]}, "b")
+    assert planned(plan, split, "x", serving="b", has_had_run=False) == plan  # Its home is to stop it.
+    plan = planned(plan, split, "x", serving="b")
+    assert (workers(plan), plan.seats["x"].home) == ({"x": ["a", "c"]}, "a")
 
 
 def test_a_deserted_cluster_has_workers_only_while_nobody_waits():

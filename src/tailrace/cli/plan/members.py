@@ -16,7 +16,8 @@ def member_cluster(folder: Path, limit_bytes: int | None) -> Cluster:
     """The cluster that a member gets in an empty pool, with the least memory limit of any machine."""
     (pool := PoolFolder(folder)).require()
     machines = {machine.name: machine for machine in pool.machines()}
-    if not machines or not (seats := next_plan(SeatingPlan(), [*machines.values()], ["planned"], str).seats):
+    seats = next_plan(SeatingPlan(), [*machines.values()], ["planned"], {}, str).seats if machines else {}
+    if not seats:
         raise ValueError(f"the machines that run `tailrace pool {folder}` have no room for a member")
     workers = seats["planned"].workers
     racks = {machines[name].group for name in workers if machines[name].rack}
