@@ -425,7 +425,8 @@ class Rank(Machine):
                 question = replace(
                     self.join, unreachable=unreachable, accepted=self.outbox.totals["accepted"]
                 )
-                self.lookup.ask(question, links.holders if links else ())
+                holders = links.holders if links else ()
+                self.lookup.ask(question, () if is_lost else holders[:1], holders if is_lost else ())
         elif self.lookup.needs_addresses and self.connected:  # Its holders are back, before any answer.
             self.lookup.succeeded()
 

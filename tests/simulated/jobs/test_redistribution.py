@@ -287,3 +287,20 @@ def test_jobs_of_one_priority_start_together_after_a_long_outage_at_the_start_of
     run.end(killed=False)
     assert world.run(30, lambda: not registry.unfinished())
     assert [[got.status for got in story.results("total", [job])] for job in equals] == [["ok"] * 5] * 2
+
+
+@pytest.mark.parametrize("silent", range(2))
+def test_ranks_do_not_ask_a_worker_for_their_next_leg_that_has_long_been_silent(story, silent):
+    run, world = story.run, story.world
+
+    def leg_s(edge):
+        began = world.now
+        run.redistribute([0, edge, LENGTH])
+        run.step(waits=True)
+        return world.now - began
+
+    before_s = leg_s(3)
+    story.cluster.workers[silent].paused = True
+    assert world.run(30, lambda: len(story.placement.members) == len(story.cluster.workers) - 1)
+    story._put(run, 10, waits=True)
+    assert leg_s(5) < before_s + 0.5

@@ -5,7 +5,7 @@ another worker too, and keeps the link of the first that answers. That link stay
 reached its primary. So a living rank is connected to a worker, however long its thread goes without running.
 """
 
-from collections.abc import Collection
+from collections.abc import Collection, Sequence
 
 from tailrace.bridge.run.worker_addresses import WorkerAddresses
 from tailrace.protocol.state_machine import Link, Machine, Message, Use
@@ -65,11 +65,11 @@ class RunLookup:
         if self.needs_addresses and self._addresses.ask_in_turn(now):
             self._fresh_until = self._machine.ticks + TIMEOUTS.retry
 
-    def ask(self, join: Join, silent: Collection[str]) -> None:
-        """Asks the worker that answered last, or else one more. The `silent` workers are tried last."""
+    def ask(self, join: Join, heard: Sequence[str], silent: Collection[str]) -> None:
+        """Asks the worker that answered last, or else one more. It chooses as `WorkerAddresses.take` does."""
         ticks, link, self._directing = self._machine.ticks, self._directing, None
         if link is None:
-            address = self._addresses.take(silent)
+            address = self._addresses.take(heard, silent)
             self._unanswering = self._unanswering or address
             self._is_stuck |= len(self._heard_at) > 1
             link = self._machine.dial(address, Use.LOOKUP)

@@ -4,7 +4,7 @@ The shell reads their addresses from beside the contact file. A rank that has no
 them from the scheduler. The ranks take turns at that, since one process cannot take all their links at once.
 """
 
-from collections.abc import Collection
+from collections.abc import Collection, Sequence
 
 from tailrace.protocol.state_machine import SCHEDULER, TICK_S, Link, Machine, Use
 from tailrace.protocol.timeouts import TIMEOUTS
@@ -26,11 +26,12 @@ class WorkerAddresses:
     def learn(self, addresses: list[str]) -> None:
         self.known, self._untried = addresses, []
 
-    def take(self, silent: Collection[str]) -> str:
-        """The next one to try. The ranks begin evenly spread, and try the `silent` workers last."""
+    def take(self, heard: Sequence[str], silent: Collection[str]) -> str:
+        """The next one to try: those that are `heard`, then the others evenly spread, the `silent` last."""
         if not self._untried:
             own = self._rank * len(self.known) // self._size
-            self._untried = sorted(self.known[own:] + self.known[:own], key=silent.__contains__)
+            spread = sorted(self.known[own:] + self.known[:own], key=silent.__contains__)
+            self._untried = [*dict.fromkeys([*heard, *spread])]
         return self._untried.pop(0)
 
     def ask_in_turn(self, now: float) -> bool:
