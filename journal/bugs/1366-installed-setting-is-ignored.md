@@ -31,3 +31,4 @@ Nothing else was tried.
 That fix went with the search for settings. An installed package now travels by name, as in cloudpickle, unless it is registered there. See [one copy for each call](../one-copy-for-each-call.md).
 
 The test above has gone too. What is left of it counts as [4613](4613-workers-use-other-settings.md), which has the expected failure.
+That entry also has what was tried since, and why no exact rule exists.

@@ -31,3 +31,4 @@ Nothing else was tried.
 Now every generator that a function names is copied, as in cloudpickle. See [one copy for each call](../one-copy-for-each-call.md).
 
 The test above has gone too. What is left of it counts as [4613](4613-workers-use-other-settings.md), which has the expected failure.
+That entry also has what was tried since, and why no exact rule exists.

@@ -27,3 +27,7 @@ A true sum of the blocks' sums needs a `version` or `adopt`. A recipe whose stat
 ## What did not work
 
 Trusting only sums, as the lags did, fails for a sum of the blocks' maxima. Deleting the trial on one block would have reset every state behind a `map`.
+
+## What is left to try
+
+A function could be run on made-up numbers, on the run's blocks and on a single one, and the values compared. That has not been built. It would compute a whole step on one worker at each such restart, and like the check of [8018](8018-a-false-elementwise-passes-the-sample.md) it would only be a sample.

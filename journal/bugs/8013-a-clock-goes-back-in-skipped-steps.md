@@ -40,6 +40,9 @@ The task that gives a derivative the time before its interval now gives this tim
 - **A derivative** sees only the last reversal before each step. And a rise is not carried, so one that falls on a `warmup` can be missed by a higher order.
 - **One mistaken time** still resets an average, since it makes the same calls as a new clock.
 
+No fix is possible for the killed run or the mistaken time. In the first, only the dead rank ever knew the time.
+The two cases of a derivative have a fix left to try. A timestamp could carry the lowest time since each earlier reversal, and a saved state could mark a derivative's lags. Neither has been built.
+
 ## Test
 
 - `tests/cluster/campaign/test_between_runs.py`: the former expected failure, and a reversal just before a redistribution. It has the three places at a restart too, with and without a save. The derivative after a reversal at the old run's end is an expected failure there.

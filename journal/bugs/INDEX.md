@@ -49,7 +49,7 @@ This page is generated. [The README](README.md) explains it.
 | [11406](11406-a-second-hung-machine-costs-90-seconds.md) | A second machine on which tasks hang costs 90 s | stops |
 | [11407](11407-a-failover-waits-for-a-stalled-file-system.md) | A failover waits for as long as the contact file's file system is stalled | stops |
 
-## Partly fixed: 62
+## Partly fixed: 61
 
 | Number | Bug | Harm |
 |---|---|---|
@@ -100,7 +100,6 @@ This page is generated. [The README](README.md) explains it.
 | [8306](8306-transposed-lazy-operand.md) | A transposed lazy operand fails every step from a redistribution on | stops |
 | [8505](8505-cut-off-machine-is-given-members.md) | A pool's machine that is cut off, but reaches the folder, is given new members | stops |
 | [8606](8606-engine-ends-for-a-single-value.md) | A single value that is put only once ends the whole live output | stops |
-| [8609](8609-engine-units-of-one-rank.md) | An array whose `units` only rank 0 defines is not served | stops |
 | [8610](8610-engine-interleaves-two-unnamed-outputs.md) | Two IOs with one address are interleaved into one run | wrong |
 | [8611](8611-engine-ignores-a-new-first-step.md) | `FirstStep` is ignored for a process' second run | wrong |
 | [8613](8613-replay-refuses-a-constant-of-bytes.md) | One constant record of `int8` makes `replay` refuse a whole series | stops |
@@ -116,7 +115,7 @@ This page is generated. [The README](README.md) explains it.
 | [10700](10700-full-cores-crowd-the-ranks-onto-few-workers.md) | On full cores, the ranks crowd onto ever fewer workers | stops |
 | [11300](11300-errors-of-skewed-series-cover-too-seldom.md) | Two errors cover the mean of a skewed series too seldom | wrong |
 
-## Fixed: 1419
+## Fixed: 1420
 
 | Number | Bug | Harm |
 |---|---|---|
@@ -1414,6 +1413,7 @@ This page is generated. [The README](README.md) explains it.
 | [8605](8605-engine-lends-a-static-array-to-another-file.md) | A second case gets the first one's static array, although it goes to another file | wrong |
 | [8607](8607-engine-stalls-for-a-slow-analysis.md) | A slow analysis stalls the simulation at a pause in its outputs | promise |
 | [8608](8608-engine-dies-of-a-struct.md) | A struct variable kills the simulation | stops |
+| [8609](8609-engine-units-of-one-rank.md) | An array whose `units` only rank 0 defines is not served | stops |
 | [8612](8612-stop-never-reaches-a-code-that-reopens.md) | `StopSignal` never reaches a code that reopens its output | lost |
 | [8614](8614-engine-error-holds-the-simulation.md) | After an error the engine holds the simulation for 30 s | promise |
 | [8615](8615-one-result-that-cannot-be-unpickled-ends-all-notices.md) | One result that cannot be unpickled ends all notices | untold |

@@ -265,15 +265,16 @@ for steps in [1, 2], [1, 2]:
         assert [result.step for result in published(job.latest())["peak"]] == [1, 2]
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="bug 8609")
-def test_one_rank_may_state_the_units_of_a_column_for_all(launch):
+def test_one_rank_may_state_the_units_of_a_column_for_all(launch, client):
     program = """
 if rank == 0:
     io.define_attribute("e/x/units", "m")
 with adios2.Stream(io, "unused", "w") as stream:
     stream.write("e/x", np.ones(2), [4], [2 * rank], [2])
 """
-    assert "disagree" not in launch(program, 2, Particles="e", FirstWait=3).stderr
+    with submitted(client, lambda arrays: {"sum": arrays["e"]["x"].sum()}, "column-units") as job:
+        assert "disagree" not in launch(program, 2, Particles="e").stderr
+        assert values(published(job.latest())["sum"]) == [4]
 
 
 @pytest.mark.parametrize(

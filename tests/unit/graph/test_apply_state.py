@@ -1,5 +1,6 @@
 """`apply(state=)` gives what a plain loop over the steps gives."""
 
+import operator
 from collections import Counter, defaultdict, deque
 from contextlib import suppress
 from copy import deepcopy
@@ -178,6 +179,7 @@ def idle():
     [
         (lambda state, step: (state, state["first"] is UNSET), {"first": UNSET}),
         (lambda state, step: (state, [UNSET].count(state)), UNSET),
+        (lambda state, step: (state, [ION].count(state[0])), [ION]),
         (lambda state, step: (state, ION is state[0]), [ION]),
         (lambda state, step: (state, state.name == ION), Named(ION)),
         (lambda state, step: (state, state[ION, 0]), Counter({(ION, 0): 1})),
@@ -227,7 +229,7 @@ def test_the_initial_state_of_a_scan_may_hold_functions_of_the_first_step(keys, 
 @pytest.mark.xfail(strict=True, raises=AssertionError, reason="bug 8901")
 def test_a_marker_that_only_a_library_compares_is_refused_or_keeps_its_identity():
     def f(state, step):
-        return state, [ION].count(state[0])
+        return state, operator.countOf([ION], state[0])
 
     with suppress(ValueError):
         assert SIM.values(SIM["u"].apply(f, shape=(), dtype=float, state=[ION])) == [1] * 6

@@ -264,3 +264,13 @@ def test_what_the_refusal_of_a_time_suggests_gives_the_mean_of_the_chosen_steps(
         return {"mean": eval(suggested, {"tailrace": tailrace, "x": arrays["x"]})}
 
     assert tailrace.evaluate(recipe, {"x": np.arange(111.0)})["mean"][-1].value == pytest.approx(105)
+
+
+def test_one_rank_may_state_the_unit_of_a_column_for_all():
+    def columns(*units):
+        declared = [tailrace.Particles({"x": "f4", "v": "f8"}, own) for own in units]
+        return assemble([{"e": own.cell(rank, len(units))} for rank, own in enumerate(declared)])["e"].columns
+
+    assert [column.unit for column in columns(None, {"v": "m/s"}, {"x": "m"})] == ["m", "m/s"]
+    with pytest.raises(ValueError, match="disagree on the unit of the column 'x' of 'e'"):
+        columns({"x": "cm"}, None, {"x": "m"})

@@ -72,12 +72,17 @@ def _keys_in(items: Iterable[Any]) -> set[int]:
 
 
 def _compares_variables(function: FunctionType) -> bool:
-    """Whether it has an `is`, `==`, `!=` or `in` with a constant on neither side."""
+    """Whether it has an `is`, `==`, `!=` or `in` with a constant on neither side, or calls a `count`.
+
+    A list's `index` and `remove` compare too, but raise if they find nothing.
+    """
     is_from_dataclasses = function.__code__.co_qualname.startswith(
         ("__create_fn__", "_recursive_repr", "recursive_repr")
     )
     for code in () if is_from_dataclasses else nested_code(function.__code__):
         found = [*dis.get_instructions(code)]
+        if any(_is_method(own) and own.argval == "count" for own in found):
+            return True
         for left, right, test in zip(found, found[1:], found[2:], strict=False):
             is_test = test.opname in ("IS_OP", "CONTAINS_OP") or (
                 test.opname == "COMPARE_OP" and test.argval in ("==", "!=")
@@ -86,3 +91,10 @@ def _compares_variables(function: FunctionType) -> bool:
             if is_test and not (right.opname in _CONSTANTS or (left.opname in _CONSTANTS and is_name)):
                 return True
     return False
+
+
+def _is_method(instruction: dis.Instruction) -> bool:
+    """From Python 3.12 on, a method is loaded as an attribute, with a mark."""
+    return instruction.opname == "LOAD_METHOD" or (
+        instruction.opname == "LOAD_ATTR" and "NULL" in instruction.argrepr
+    )

@@ -19,6 +19,7 @@ from tailrace.protocol.arrays import coordinates, coverage
 from tailrace.protocol.arrays.declaration import Block, Declaration, Layout, as_list, name_ranks
 from tailrace.protocol.arrays.decomposition import INTEGER, Decomposition, Integers
 from tailrace.protocol.arrays.labels import Coordinates, Labels
+from tailrace.protocol.arrays.particles import ColumnSpec
 
 DIGEST_NUMBERS = 4
 _FLOAT = np.dtype("<f8")
@@ -221,13 +222,16 @@ class _Assembler:
             block.every,
             block.static,
             labels,
-            block.columns,
+            tuple(_with_unit(name, column, parts) for column in block.columns),
             block.moving or (),
         )
 
 
 def _check_particles(name: str, parts: list[tuple[_Table, _Entry]]) -> None:
-    columns = [(table, tuple(sorted(entry.empty_block.columns))) for table, entry in parts]
+    columns = [
+        (table, tuple(sorted((column.name, column.dtype) for column in entry.empty_block.columns)))
+        for table, entry in parts
+    ]
     _require_agreement(name, "columns", columns)
     if (block := parts[0][1].empty_block).columns:
         silent = set(range(*block.global_shape[:1])).difference(*(table.ranks for table, _ in parts))
@@ -235,6 +239,18 @@ def _check_particles(name: str, parts: list[tuple[_Table, _Entry]]) -> None:
             raise ValueError(
                 f"every rank must declare the particles {name!r}, but {name_ranks(silent)} did not"
             )
+
+
+def _with_unit(name: str, column: ColumnSpec, parts: list[tuple[_Table, _Entry]]) -> ColumnSpec:
+    """As for a field, a rank that states no unit has no opinion."""
+    stated = [
+        (table, own.unit)
+        for table, entry in parts
+        for own in entry.empty_block.columns
+        if own.name == column.name and own.unit
+    ]
+    _require_agreement(name, f"unit of the column {column.name!r}", stated)
+    return ColumnSpec(column.name, column.dtype, stated[0][1]) if stated else column
 
 
 def _require_agreement(name: str, what: str, by_table: Sequence[tuple[_Table, Any]]) -> None:
