@@ -23,3 +23,4 @@ A wave that grows out of noise which had converged long before keeps an error un
 ## Cost
 
 The state has 38 values for each element in place of 37. The new one is optional, so earlier states resume. Stationary series stop up to 5% later.
+With the fix of 11300, a step of 524,288 values took 64 and 52 CPU ms in `evaluate`, in place of 57 and 42, in turns on a busy machine.
