@@ -13,7 +13,7 @@ One mode of 80 x 80 cells was 2.2% off, with `error` 1e-6. And after a change of
 ## Fix
 
 Each tile's share of `error` is at least what is usual for a random fold, unless the field is so small that no cells can meet. That mode now has an `error` of 0.6%. A fitted mode is zero, like any that the data does not yet support,
-until the fit's own posterior error is under 10%.
+until the fit's own posterior error is under 10%. That error [allows for rounding](11053-sketch-publishes-wrong-modes-at-new-points.md) too.
 
 ## Test
 

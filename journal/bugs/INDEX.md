@@ -115,7 +115,7 @@ This page is generated. [The README](README.md) explains it.
 | [10700](10700-full-cores-crowd-the-ranks-onto-few-workers.md) | On full cores, the ranks crowd onto ever fewer workers | stops |
 | [11300](11300-errors-of-skewed-series-cover-too-seldom.md) | Two errors cover the mean of a skewed series too seldom | wrong |
 
-## Fixed: 1420
+## Fixed: 1421
 
 | Number | Bug | Harm |
 |---|---|---|
@@ -1530,6 +1530,7 @@ This page is generated. [The README](README.md) explains it.
 | [11007](11007-legs-wait-for-a-silent-worker.md) | After a worker has gone silent, every later redistribution takes 1 to 3 s more | promise |
 | [11050](11050-contract-raises-for-sums-at-a-priority.md) | `job.contract` raises for a job with sums whose priority is not 0 | promise |
 | [11052](11052-engine-holds-the-code-at-a-second-pause.md) | At a second pause, the engine holds the code for a slow analysis without state | promise |
+| [11053](11053-sketch-publishes-wrong-modes-at-new-points.md) | After a change of its points, a sketch publishes modes that are far off | wrong |
 | [11102](11102-upgrade-steps-omit-the-kept-recipes.md) | The upgrade steps do not say that 0.8.0's kept recipes are left out | promise |
 | [11200](11200-a-leg-waits-for-jobs-in-line.md) | A leg waits 30 s for recipes that are in line behind an invited job | promise |
 | [11201](11201-an-outage-uses-up-the-wait-for-equals.md) | An outage at the start of a leg uses up the wait for equal jobs | promise |

@@ -206,6 +206,35 @@ def test_a_full_pod_of_format_1_resumes_where_the_default_would_sketch(cluster, 
     assert (value.method, value.n_samples) == ("full", RESTART + 2)
 
 
+def test_modes_at_new_points_stay_right_as_their_basis_is_rounded(cluster, client):
+    """A drifting blob has so few directions that next to no variance is dropped."""
+    shape, steps = (12, 14, 20), 36
+    axes = [axis / length for axis, length in zip(np.indices(shape), shape, strict=True)]
+    phi = np.array([np.exp(-36 * sum((x - 0.2 - step / 150) ** 2 for x in axes)) for step in range(steps)])
+    arrays = {"phi": tailrace.Block(shape, (0, 0, 0), shape, "f8")}
+    for part, thin in (range(10), 3), (range(10, steps), 2):
+        job = client.submit(
+            lambda arrays, n=thin: {
+                "pod": tailrace.incremental_pca(arrays["phi"], 3, method="sketch", thin=n)
+            },
+            name="thinned",
+            replace=True,
+        )
+        with tailrace.Bridge(cluster.address, rank=0, size=1, arrays=arrays, first_step=part[0]) as bridge:
+            for step in part:
+                assert bridge.wait_for_analysis(60)
+                bridge.put({"phi": phi[step]})
+        results = values(list(islice(job.results("pod", start=part[0], timeout=60), len(part))))
+    job.cancel()
+    assert results[-1].components.any(axis=1).all()
+    for found in results:
+        rows = phi[: found.n_samples].reshape(found.n_samples, -1)
+        modes = np.linalg.svd(rows - rows.mean(axis=0), full_matrices=False).Vh[:3]
+        right = modes.reshape(3, *shape)[:, ::2, ::2, ::2].reshape(3, -1)
+        right *= np.sign(np.vecdot(right, found.components))[:, None]
+        assert (np.linalg.norm(found.components - right, axis=1) <= 0.2 * np.linalg.norm(right, axis=1)).all()
+
+
 def test_modes_at_new_points_are_zero_until_they_are_right_and_then_follow_a_decay(cluster, client):
     rng, steps, forget = np.random.default_rng(0), 90, 0.5
     phi = np.tensordot(rng.normal(size=(steps, 4)) * 0.4 ** np.arange(4), rng.normal(size=(4, 20, 30)), 1)

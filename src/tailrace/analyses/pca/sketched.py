@@ -47,6 +47,8 @@ LEAST_ERROR = 1e-6
 """Rounding can change a variance by this share, even if the fold is exact."""
 LEAST_NOISE = 1e-7
 """Rounding leaves this share of the variance unexplained in a fit, even if no direction was dropped."""
+ROUNDING = 2e-5
+"""Each renewal of the points' frozen basis adds this share of the longest row to every row, in 16 bits."""
 WORST_FIT = 0.1
 """A fitted component is published once its distance from the true one is expected to be less than this."""
 FORGOTTEN = 1e-8
@@ -295,18 +297,22 @@ def _fit(count: int, covered: tuple[Any, NDArray[Any]], record: NDArray[np.void]
     """The mixes of the points' rows that give the components at unit length, and then the mean.
 
     Over all steps the coverage would be the identity, with 1 / weight for the mean, so no fit is needed.
-    Over fewer, it is inverted as far as the rows' scatters stand out from the variance that was dropped.
+    Over fewer, it is inverted as far as the rows' scatters stand out from the variance that was dropped,
+    and from the rounding of the rows, which does not shrink with their coverage.
     """
     coverage, tally = covered[1], Bookkeeping.from_record(record)
     counts, identity = Counts(*tally.counts), np.eye(len(coverage))
     mixes, total = identity, tally.kept.sum() + tally.dropped
     if _is_partial(covered, record) and total:
-        sizes = np.sqrt(np.array([*tally.kept / total, *[0] * FEW_PROBES, counts.weight]))
+        scatter = np.array([*tally.kept / total, *[0] * FEW_PROBES, counts.weight])
         noise = (tally.dropped / total + LEAST_NOISE) / counts.weight
-        inverse = np.linalg.inv(sizes[:, None] * coverage * sizes + noise * identity)
-        mixes = sizes[:, None] * inverse * sizes
+        renewals = 1 + min(covered[0], counts.weight) / BATCH
+        rounding = renewals * ROUNDING**2 * scatter[:-1].max()
+        known = coverage * np.outer(scatter > 0, scatter > 0)
+        seen = (known * scatter) @ known + noise * known + rounding * identity
+        mixes = scatter[:, None] * np.linalg.solve(seen, known).conj().T
         # The fit leaves a component this squared error. It arises only in the steps that were missed.
-        errors = (noise * inverse.diagonal() * (1 - coverage.diagonal())).real
+        errors = ((identity - mixes @ known).diagonal() * (1 - coverage.diagonal())).real
         mixes[np.flatnonzero(errors[:count] > WORST_FIT**2)] = 0
         mixes[-1] /= counts.weight
     scatters = tally.kept[:count, None]
