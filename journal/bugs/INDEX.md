@@ -2,7 +2,7 @@
 
 This page is generated. [The README](README.md) explains it.
 
-## Open: 42
+## Open: 45
 
 | Number | Bug | Harm |
 |---|---|---|
@@ -39,6 +39,9 @@ This page is generated. [The README](README.md) explains it.
 | [10552](10552-a-rank-that-holds-the-gil-notices-a-cut-late.md) | A rank whose solver holds the GIL notices a cut late | stops |
 | [10603](10603-a-middle-job-still-skips-for-a-flood.md) | A job between the top one and a flood still skips a few steps | promise |
 | [11004](11004-legs-starve-a-long-step.md) | A lower job never finishes a step that takes longer than a leg | stops |
+| [11008](11008-an-alert-on-a-spectrum-stays-quiet.md) | An alert on a spectrum stays quiet for good once the time step changes | untold |
+| [11009](11009-a-lasting-firing-is-told-again.md) | A `submit --keep --notify` that is run again tells of a firing a second time | promise |
+| [11011](11011-an-end-while-the-recorder-is-dead-is-untold.md) | A `submit --keep --notify` that is run again does not tell of a run that ended in between | untold |
 | [11051](11051-strided-slice-overruns-put.md) | An admitted slice with strides overruns every `put` | promise |
 | [11400](11400-a-rack-with-the-slurm-scripts-node-loses-steps.md) | The loss of a rack with a Slurm job's first node can lose accepted steps | lost |
 | [11401](11401-a-fallback-is-taken-for-a-module-that-was-not-copied.md) | A function takes its fallback for a module that was not copied | wrong |
