@@ -118,7 +118,7 @@ This page is generated. [The README](README.md) explains it.
 | [10700](10700-full-cores-crowd-the-ranks-onto-few-workers.md) | On full cores, the ranks crowd onto ever fewer workers | stops |
 | [11300](11300-errors-of-skewed-series-cover-too-seldom.md) | Two errors cover the mean of a skewed series too seldom | wrong |
 
-## Fixed: 1421
+## Fixed: 1422
 
 | Number | Bug | Harm |
 |---|---|---|
@@ -1531,6 +1531,7 @@ This page is generated. [The README](README.md) explains it.
 | [11002](11002-watch-reorders-across-a-replacement.md) | `watch` mixes a slow alert's steps with its replacement's, and tells one firing twice | promise |
 | [11003](11003-a-failing-window-is-told-as-warmup.md) | An alert on a window that fails is told as `warmup`, and a second one not at all | untold |
 | [11007](11007-legs-wait-for-a-silent-worker.md) | After a worker has gone silent, every later redistribution takes 1 to 3 s more | promise |
+| [11010](11010-a-rerun-recorder-takes-missed-rows-for-told.md) | A recorder that is run again takes `missed` rows for results that were told | untold |
 | [11050](11050-contract-raises-for-sums-at-a-priority.md) | `job.contract` raises for a job with sums whose priority is not 0 | promise |
 | [11052](11052-engine-holds-the-code-at-a-second-pause.md) | At a second pause, the engine holds the code for a slow analysis without state | promise |
 | [11053](11053-sketch-publishes-wrong-modes-at-new-points.md) | After a change of its points, a sketch publishes modes that are far off | wrong |

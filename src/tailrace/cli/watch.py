@@ -2,7 +2,7 @@
 
 import threading
 import time
-from collections.abc import Iterable, Iterator, Mapping
+from collections.abc import Collection, Iterable, Iterator, Mapping
 from contextlib import contextmanager, suppress
 from typing import Literal, TypeAlias
 
@@ -56,6 +56,8 @@ class Printer:
         """The latest run or leg, once that holds for it and for all before it."""
         self.recorded: Mapping[tuple[str, str], int] | None = None
         """How far an earlier command had recorded the job, if one had. It is by whole run and analysis."""
+        self.missed_rows: Collection[tuple[str, str, int]] = ()
+        """The earlier results that it had yet to get, as in `Recorder.missed_rows`."""
         self._command: AlertCommand | None = None
 
     def begin(self, analyses: Iterable[str], live_from: dict[tuple[str, str], int]) -> None:
@@ -84,7 +86,8 @@ class Printer:
         details |= {key: getattr(result, key) for key in JSON_FIELDS}
         details |= {"shift": result.shift} if result.shift else {}
         self.begin([], {})
-        if result.step >= (self._live_from or {}).get((result.run, analysis), 0):
+        is_live = result.step >= (self._live_from or {}).get((result.run, analysis), 0)
+        if is_live or (result.run, analysis, result.step) in self.missed_rows:
             begun = self._firings.begun(analysis, result, previous_step)
             if self._command:
                 self._command.see(analysis, result, bool(begun), details)

@@ -166,6 +166,17 @@ class Recorder(Closable):
 
         return sorted(self._persist(read), key=lambda end: end[2])
 
+    def missed_rows(self) -> set[tuple[str, str, int]]:
+        """The run, analysis and step of each row that stands in for a result."""
+
+        def read(lock: storage.WriterLock) -> set[tuple[str, str, int]]:
+            archives = self._open_archives(lock).items()
+            return {
+                (run, name, step) for name, archive in archives for run, step in archive.steps.missed_rows
+            }
+
+        return self._persist(read)
+
     def definitions(self) -> dict[str, Named]:
         """By analysis: the definition of its latest rows. Earlier releases have left no marks with it."""
 

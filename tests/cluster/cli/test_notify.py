@@ -323,3 +323,33 @@ def test_a_replacement_does_not_overtake_an_alert_that_is_behind(cluster, client
     steps = [json.loads(line)["step"] for line in watch.out]
     assert steps == sorted(steps)
     assert [event["step"] for event in events(log)] == [1]
+
+
+@pytest.mark.slow
+def test_a_recorder_that_is_run_again_tells_of_a_firing_whose_row_was_missed(
+    cluster, client, recipe, tmp_path
+):
+    log, kept, gate = tmp_path / "told", tmp_path / "kept", tmp_path / "gate"
+    recipe.write_text(GATED.format(gate=str(gate), more=""))
+    options = "--name", "owed", "--keep", kept, "--notify", f"cat >> {log}"
+
+    def statuses():
+        rows = tailrace.open_results(kept)
+        return rows["hot"].status.values.tolist() if "hot" in rows else []
+
+    with Command("submit", cluster.address, recipe, *options) as first, ExitStack() as later:
+        first.line("Recording job")
+        with tailrace.Bridge(cluster.address, rank=0, size=1, arrays={"phi": BLOCK}) as bridge:
+            put_all(bridge, 0, 9)
+            bridge.redistribute({"phi": BLOCK})
+            put_all(bridge, 0)
+            eventually(lambda: statuses() == ["ok", "missed", "ok"])
+            first.process.kill()
+            first.wait()
+            gate.touch()
+            assert any(result.step == 1 for result in client.job("owed").runs()[0].results("hot"))
+            second = later.enter_context(Command("submit", cluster.address, recipe, *options))
+            second.line("Recording job")
+        assert second.wait() == 0
+    client.job("owed").cancel()
+    assert [event["step"] for event in events(log) if event["event"] == "fired"] == [1]

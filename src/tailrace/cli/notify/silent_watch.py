@@ -33,10 +33,11 @@ class SilentWatch(threading.Thread):
         """What has ended the thread before the job's end."""
 
     def start_after(self, recorder: "Recorder") -> None:
-        """If the directory has recorded the job before, then all that came after its rows is news."""
+        """If the directory has recorded the job before, then every result that it lacks is news."""
         if self._earlier and self._earlier.id == recorder.manifest.job_id:
             ends = recorder.row_ends()
             self._output.recorded = {(legs.whole_run(run), analysis): end for run, analysis, end in ends}
+            self._output.missed_rows = recorder.missed_rows()
         self.start()
 
     def run(self) -> None:
