@@ -1536,6 +1536,7 @@ This page is generated. [The README](README.md) explains it.
 | [11052](11052-engine-holds-the-code-at-a-second-pause.md) | At a second pause, the engine holds the code for a slow analysis without state | promise |
 | [11053](11053-sketch-publishes-wrong-modes-at-new-points.md) | After a change of its points, a sketch publishes modes that are far off | wrong |
 | [11102](11102-upgrade-steps-omit-the-kept-recipes.md) | The upgrade steps do not say that 0.8.0's kept recipes are left out | promise |
+| [11103](11103-a-restarted-pool-retires-the-last-workers.md) | A pool that is restarted late retires a member's workers for good | stops |
 | [11200](11200-a-leg-waits-for-jobs-in-line.md) | A leg waits 30 s for recipes that are in line behind an invited job | promise |
 | [11201](11201-an-outage-uses-up-the-wait-for-equals.md) | An outage at the start of a leg uses up the wait for equal jobs | promise |
 | [11202](11202-the-check-of-machines-forgets-coming-steps.md) | The simulator's check of machines forgets the admitted steps that are yet to be put | none |

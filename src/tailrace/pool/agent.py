@@ -11,6 +11,7 @@ import time
 from collections.abc import Callable
 from contextlib import suppress
 from functools import partial
+from itertools import chain, count, islice
 from typing import NamedTuple
 
 import msgspec
@@ -272,7 +273,10 @@ class Attendant(threading.Thread):
         for role in self._new_workers if is_leaving else ():
             processes.retire(role, RETIRE)
         running, self._new_workers = processes.running(), set()
-        workers = {f"{WORKER}{number}" for number in range(seat.workers.count(machine.name))}
+        # A retiring worker never serves again, and may stay until a successor has taken its copies.
+        staying = sorted(role for role in running - processes.retiring() if role.startswith(WORKER))
+        unused = (role for number in count() if (role := f"{WORKER}{number}") not in running)
+        workers = set(islice(chain(staying, unused), seat.workers.count(machine.name)))
         if seat.home == machine.name:
             if self.home is None:
                 self.home = Home(

@@ -60,6 +60,9 @@ class Processes:
         self._by_role = {role: started for role, started in self._by_role.items() if started.is_alive}
         return set(self._by_role)
 
+    def retiring(self) -> set[str]:
+        return {role for role, started in self._by_role.items() if started.is_retiring}
+
     def start(
         self, role: str, work: Callable[[], None], error_file: Path | None = None, task: str = ""
     ) -> None:
