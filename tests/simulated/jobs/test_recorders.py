@@ -261,10 +261,19 @@ def test_an_analysis_that_catches_up_at_once_keeps_the_checkpoints_that_the_othe
     assert len(cursor().watermark.checkpoints) == 2
 
 
-@pytest.mark.parametrize(
-    "period_s",
-    [0.5, pytest.param(0.2, marks=pytest.mark.xfail(strict=True, raises=AssertionError, reason="bug 8009"))],
-)
+def test_a_new_scheduler_still_wants_those_checkpoints(tmp_path):
+    campaign, *_ = saved_for_all_but_one(tmp_path)
+    world, cluster = campaign.world, campaign.cluster
+    world.kill(cluster.scheduler)
+    cluster.restart_scheduler()
+    assert world.run(20, cluster.is_repaired)
+    world.hung.clear()
+    world.run(6)
+    campaign.save()
+    assert campaign.saved >= {*MARKS}
+
+
+@pytest.mark.parametrize("period_s", [0.5, 0.2])
 def test_an_analysis_without_room_for_those_checkpoints_waits_for_their_save(tmp_path, monkeypatch, period_s):
     monkeypatch.setattr(snapshots, "WANTED_BYTES", 1)
     campaign, run, cursor = saved_for_all_but_one(tmp_path, period_s)

@@ -5,16 +5,17 @@ and the checkpoints that the directory has for the quicker ones would then never
 save makes its checkpoints wanted from each slower analysis, which keeps its states of those until they are
 saved. If it has no room for another, it waits for the save (`worker/results/coordinator.py`).
 
-A new scheduler knows none of this, which costs a save another try, or a checkpoint.
+A new scheduler learns the wanted checkpoints from the run state. It lacks the pins, so a save may try again.
 """
 
 from collections import deque
 from collections.abc import Collection
+from functools import cached_property
 from typing import NamedTuple
 
 from tailrace.protocol.control.job_records import JobVersion
-from tailrace.protocol.control.placement import JobEntry, Pipeline
-from tailrace.protocol.state.snapshots import MOST_WANTED, WANTED_BYTES, Snapshot, wanted_places
+from tailrace.protocol.control.placement import Pipeline
+from tailrace.protocol.state.snapshots import MOST_WANTED, Snapshot
 from tailrace.scheduler.jobs.histories import Histories
 from tailrace.scheduler.jobs.registry import JobRegistry
 
@@ -37,8 +38,20 @@ class PinKeeper:
         """By pipeline and version: the tick at which a state is let go."""
         self._saves: dict[int, deque[_Save]] = {}
         """By the id of the recipe."""
-        self._wanted: dict[int, dict[int, list[int]]] = {}
-        """By the id of the recipe and by pipeline: as `Cursor.wanted`."""
+
+    @cached_property
+    def _wanted(self) -> dict[int, dict[int, list[int]]]:
+        """By the id of the recipe and by pipeline: as `Cursor.wanted`, with which it begins."""
+        cursors = self._registry.admission.run_state.cursors
+        return {
+            version.id: {
+                own.id: cursors[own.id].wanted
+                for _, own in self._histories.live_pipelines(version)
+                if own.id in cursors
+            }
+            for version in self._registry.table.versions.values()
+            if version.recorded
+        }
 
     def pin_present(self, version: JobVersion, ticks: int) -> None:
         """Keeps the present states of the job's pipelines for a short time."""
@@ -98,11 +111,7 @@ class PinKeeper:
         }
 
     def _want_checkpoints(self, version: JobVersion) -> None:
-        """The latest checkpoint that the save has found is always wanted, and the others as room allows.
-
-        So checkpoints that come faster than saves hold no analysis back. Half of the room is for those that
-        an analysis has passed, which are about to be saved.
-        """
+        """Each checkpoint that the save has found is wanted from every analysis that has yet to reach it."""
         wanted, live = self._wanted.setdefault(version.id, {}), list(self._histories.live_pipelines(version))
         ended = [job for job in self._histories.programs_of_line(version) if job.is_over]
         # While saves fail, only one ended program keeps such states, or each leg would add to them.
@@ -114,14 +123,10 @@ class PinKeeper:
             marks[job.id].update(mark.step for mark in self._histories.watermark(pipeline).checkpoints)
         for job, pipeline in live:
             reached, own = self._histories.watermark(pipeline).step, wanted.get(pipeline.id, [])
-            if new := sorted((n for n in marks[job.id] if n > reached and n not in own), reverse=True):
-                room = max(1, self._places(job, pipeline) // 2 - sum(step > reached for step in own))
-                later = [step for step in new if step > max(own, default=0)]
-                wanted[pipeline.id] = sorted([*own, *later[: min(room, MOST_WANTED - len(own))]])
-
-    def _places(self, job: JobEntry, pipeline: Pipeline) -> int:
-        spec = self._registry.specs.get(job.id)
-        return wanted_places(spec.analyses[pipeline.id - job.id].state_bytes.total if spec else WANTED_BYTES)
+            if later := sorted(
+                (step for step in marks[job.id] if step > max(reached, *own, 0)), reverse=True
+            ):
+                wanted[pipeline.id] = sorted([*own, *later[: MOST_WANTED - len(own)]])
 
     def _tell_workers(self) -> None:
         for_saves = (save.states for saves in self._saves.values() for save in saves)
