@@ -35,6 +35,9 @@ A recorder that has the signal between two runs cannot tell a user who ends it f
 
 A fourth way would have the workers save a kept job by themselves once they all retire. That was not built: a worker would have to take the directory's lease, thin it out and write rows, which is a second recorder.
 
+No recorder can do better. Up to its exit, a user's `kill` and an early batch signal give it the same facts, so it must act alike in both. If it leaves and the job goes on, as 0.8.0's manual has it, only the workers are left to save the next run.
+So the fourth way is the only fix, and it is a new role for the workers and not a change of a rule. It has not been attempted.
+
 Only the first of the three keeps what the manual promises, and it loses steps only if a run opens within the skew of the two signals. [9502](9502-a-recorder-that-is-signalled-as-it-starts-saves-nothing.md) has the signal that comes as a recorder starts.
 
 ## A crash that the new test found

@@ -16,6 +16,12 @@ While all workers retire, each growing capture is saved with the steps that it h
 
 No rule saves more than the disk takes before the kill, since the workers have the only copies. Only a longer warning helps with that.
 
+## Why the rest has no fix
+
+The kill comes at a moment that no process knows, and the disk may take any time. So a step is safe from it only if it was on disk before it was accepted.
+Refusing steps until then would write every step's state, which the design rules out, and would hold the analysis to the disk's pace. That was not built.
+What can be refused is refused already: no step is offered once all workers retire, and an analysis waits for a recorder that is too far behind.
+
 ## Test
 
 `test_a_growing_capture_is_on_disk_while_steps_are_open_and_the_recorder_has_no_signal` in `tests/cluster/campaign/test_sigterm.py`.

@@ -33,3 +33,6 @@ In a pool of two machines neither can be blamed, so a cut between them still hol
 ## What was weighed
 
 The clusters' own verdicts need no new dials, but the two sides of a cut call each other silent, and an idle machine has no cluster. A newcomer would have tried pair after pair of machines, for 10 s each.
+
+In a pool of two machines, a home could open a cluster with the one worker that it reaches. That was not built. It would serve the member only if its ranks reach that side, which nobody knows before they have joined, and the member would begin with one copy.
+A full fix needs the ranks to say which machines they reach.

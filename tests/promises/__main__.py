@@ -62,6 +62,7 @@ CHECKS = {
     "waking": "waking {out} --seed {seed}",
     "combined": "mixed.combined {out} --seed {seed}",
     "scan": "mixed.scan {out} --seed {seed}",
+    "agents": "agents {out} --seed {seed}",
     "combined-one-leg": "mixed.combined {out} --seed {seed} --leg-steps 0",
 }
 CASES = ROOT / "tests/known/cases"
