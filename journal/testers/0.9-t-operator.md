@@ -8,7 +8,7 @@ A model tested these for an hour on four cores, from `ceb5a862` on, with the pro
 |---|---|---|---|
 | [11100](../bugs/10600-a-cut-off-machine-stays-home.md) | lost | In a pool of two machines with room, a member's home was cut off, and the time limit then saved nothing. | 5 of 5 |
 | [11101](../bugs/10600-a-cut-off-machine-stays-home.md) | lost | The same on three machines with room, if the ranks were cut off together with the other worker. | 5 of 5 |
-| 11103 | stops | In a full pool, `tailrace pool` was killed, and started again after 13 s. It retired a member's last workers and started none, so every later step was skipped. 0.8.0 has it too. | 5 of 5 with one worker a member, and 5 of 11 with two |
+| [11103](../bugs/11103-a-restarted-pool-retires-the-last-workers.md) | stops | In a full pool, `tailrace pool` was killed, and started again after 13 s. It retired a member's last workers and started none, so every later step was skipped. 0.8.0 has it too. | 5 of 5 with one worker a member, and 5 of 11 with two |
 | [11102](../bugs/11102-upgrade-steps-omit-the-kept-recipes.md) | promise | No page said that a new cluster leaves out the recipes that 0.8.0 has kept. | 2 of 2 |
 
 The first three passed without their triggers.
@@ -39,6 +39,7 @@ Each member kept a count and a sum of its steps. Each accepted step had to have 
 - **10602.** A worker that was retiring behind a cut outlasted two SIGTERMs, and every step was saved once the cut healed. A state without a directory came whole through twelve quick moves of a member with one worker.
 - **10551.** A member that flooded and held the GIL cost its top job no step while the links fell to 100 and 20 Mbit/s. The delay of its steps was not measured.
 - **Pauses** of 13 s, of one machine or of all, stalled no member.
+- **The fix of 11103** held in three restarts, with one worker a member and with two. No step was skipped, and a time limit then saved all.
 - **The fix of 11100 and 11101** held with the time limit reaching either side first, also 1 s into the cut. It held with a solver that holds the GIL, with a second cut after the first had healed, and with SIGTERM to the serving machine's `tailrace pool`.
 
 ## Leads
