@@ -119,7 +119,7 @@ This page is generated. [The README](README.md) explains it.
 | [10700](10700-full-cores-crowd-the-ranks-onto-few-workers.md) | On full cores, the ranks crowd onto ever fewer workers | stops |
 | [11300](11300-errors-of-skewed-series-cover-too-seldom.md) | Two errors cover the mean of a skewed series too seldom | wrong |
 
-## Fixed: 1422
+## Fixed: 1425
 
 | Number | Bug | Harm |
 |---|---|---|
@@ -1531,11 +1531,13 @@ This page is generated. [The README](README.md) explains it.
 | [11001](11001-a-restarted-recorder-tells-no-firing.md) | A killed `submit --keep --notify` that is run again tells nothing of a firing in between | untold |
 | [11002](11002-watch-reorders-across-a-replacement.md) | `watch` mixes a slow alert's steps with its replacement's, and tells one firing twice | promise |
 | [11003](11003-a-failing-window-is-told-as-warmup.md) | An alert on a window that fails is told as `warmup`, and a second one not at all | untold |
+| [11006](11006-a-brief-stop-sends-no-signal.md) | A `stop` that is true on one step sends no `StopSignal` if its analysis is behind | untold |
 | [11007](11007-legs-wait-for-a-silent-worker.md) | After a worker has gone silent, every later redistribution takes 1 to 3 s more | promise |
 | [11010](11010-a-rerun-recorder-takes-missed-rows-for-told.md) | A recorder that is run again takes `missed` rows for results that were told | untold |
 | [11050](11050-contract-raises-for-sums-at-a-priority.md) | `job.contract` raises for a job with sums whose priority is not 0 | promise |
 | [11052](11052-engine-holds-the-code-at-a-second-pause.md) | At a second pause, the engine holds the code for a slow analysis without state | promise |
 | [11053](11053-sketch-publishes-wrong-modes-at-new-points.md) | After a change of its points, a sketch publishes modes that are far off | wrong |
+| [11054](11054-engine-holds-a-late-rank-at-a-pause.md) | After a pause, the engine holds a late rank for all of `FirstWait` | promise |
 | [11102](11102-upgrade-steps-omit-the-kept-recipes.md) | The upgrade steps do not say that 0.8.0's kept recipes are left out | promise |
 | [11103](11103-a-restarted-pool-retires-the-last-workers.md) | A pool that is restarted late retires a member's workers for good | stops |
 | [11200](11200-a-leg-waits-for-jobs-in-line.md) | A leg waits 30 s for recipes that are in line behind an invited job | promise |

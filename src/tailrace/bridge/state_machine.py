@@ -140,6 +140,8 @@ class Rank(Machine):
         schedule = self._schedule
         if self._has_lost_its_readers and schedule.served_from != FOREVER:
             return True
+        if self.is_between_legs and self.join.redistributions < self.waiting.earliest_leg:
+            return True
         return schedule.is_past(self.position) and self.position not in schedule.admitted
 
     @property

@@ -13,6 +13,7 @@ from msgspec.structs import replace
 from tailrace.protocol.arrays import coordinates
 from tailrace.protocol.arrays.declaration import Layout, name_ranks
 from tailrace.protocol.arrays.labels import Coordinates, Labels
+from tailrace.protocol.control.jobs import FOREVER
 from tailrace.protocol.state.legs import Leg
 from tailrace.protocol.wire.documents import Run
 from tailrace.protocol.wire.messages import Join, Wait
@@ -39,7 +40,10 @@ def next_leg(
             fatal=True,
         )
     if isinstance(verdict, Wait):
-        return verdict
+        progress = registry.admission.progress
+        has_left = progress is not None and progress.ranks.left
+        earliest_leg = FOREVER if has_left else max(join.redistributions for join in joins)
+        return replace(verdict, earliest_leg=earliest_leg) if run.listener else verdict
     if changes := _changed_arrays(run, verdict):
         if verdict.faults is None:
             return Wait(f"redistribute may change only the blocks, but {changes[min(changes)]}", fatal=True)

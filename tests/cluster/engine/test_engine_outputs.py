@@ -176,6 +176,34 @@ print(rank, len(signals))
     assert sorted(ended.stdout.splitlines()) == ["0 1", "1 0"], ended.stderr
 
 
+def test_a_stop_that_is_true_on_one_step_of_a_backlog_reaches_the_program(launch, client, tmp_path):
+    program = f"""
+import signal
+signals = []
+signal.signal(signal.SIGUSR1, lambda *_: signals.append(1))
+with adios2.Stream(io, "unused", "w") as stream:
+    for value in 0, 1, 2:
+        write(stream, value)
+    open("written", "w").close()
+    deadline = time.monotonic() + {PATIENCE_S} / 3
+    while rank == 0 and not signals and time.monotonic() < deadline:
+        time.sleep(0.01)
+print(rank, len(signals))
+"""
+
+    def is_blown_up(u):
+        while not (tmp_path / "written").exists():
+            time.sleep(0.01)
+        return u.max() == 1
+
+    def recipe(arrays):
+        return {"stop": tailrace.steer("stop", arrays["u"].apply(is_blown_up, shape=(), dtype=bool))}
+
+    with submitted(client, recipe, "brief-stop"):
+        ended = launch(WRITE + program, 2, StopSignal="USR1")
+    assert sorted(ended.stdout.splitlines()) == ["0 1", "1 0"], ended.stderr
+
+
 @pytest.mark.parametrize(("first_step", "signals"), [(None, "1"), (1, "0")], ids=["going on", "rollback"])
 def test_a_stop_that_comes_after_the_next_run_has_begun_reaches_the_program(
     first_step, signals, launch, client, tmp_path

@@ -1,6 +1,7 @@
 """The ADIOS2 engine holds a program only where its user has asked for that."""
 
 import time
+from concurrent.futures import ThreadPoolExecutor
 from itertools import islice
 
 import pytest
@@ -92,3 +93,64 @@ def test_an_analysis_that_keeps_up_gets_the_output_after_each_pause(launch, clie
         launch(PAUSE.replace("0, 50", "0, 30, 60"), StepWait=0, PutTimeout=PATIENCE_S).check_returncode()
         found = [*islice(results, 7)]
     assert [(result.step, result.value) for result in found[::3]] == [(0, 0), (3, 30), (6, 60)]
+
+
+DRIFTING = f"""
+sys.dont_write_bytecode = True
+sys.path.append({str(HERE)!r})
+from adios2_outputs import write
+def output(iteration, **parameters):
+    write(adios, io.parameters() | {{"Interval": "10"}} | parameters, iteration)
+def await_file(name):
+    while not os.path.exists(name):
+        time.sleep(0.01)
+"""
+
+
+def test_the_steps_that_a_late_rank_has_yet_to_put_are_no_backlog(launch, client, tmp_path):
+    """Rank 1 puts the step before the pause only once rank 0 has been at the pause for over `PutTimeout`."""
+    program = """
+output(0)
+await_file("analysed")
+if rank:
+    await_file("at-the-pause")
+    time.sleep(5)
+output(10)
+open("at-the-pause", "w").close()
+output(50)
+"""
+    with submitted(client, peaks, "drifting") as job, ThreadPoolExecutor() as pool:
+        results = job.results("peak", timeout=PATIENCE_S)
+        ended = pool.submit(launch, DRIFTING + program, 2, StepWait=0, PutTimeout=4)
+        found = [next(results)]
+        (tmp_path / "analysed").touch()
+        ended.result().check_returncode()
+        found += islice(results, 5)
+    assert [result.value for result in found if result.status == "ok"] == [0, 10, 50]
+
+
+@pytest.mark.parametrize("early_rank", ["pauses again", pytest.param("exits", marks=pytest.mark.slow)])
+def test_a_late_rank_does_not_wait_for_a_leg_that_another_has_left(early_rank, launch, client, tmp_path):
+    """Rank 0 meets a backlog at the pause. That is done when rank 1 comes, which then has `FirstWait`."""
+    program = f"""
+exits = {early_rank == "exits"}
+if rank == 0:
+    open("pid", "w").write(str(os.getpid()))
+    for iteration in (0, 50) if exits else (0, 50, 100):
+        output(iteration)
+    open("gone-on", "w").close()
+    exits or await_file("done")
+else:
+    output(0, PutTimeout="{PATIENCE_S / 3}")
+    await_file("gone-on")
+    while exits and os.path.exists("/proc/" + open("pid").read()):
+        time.sleep(0.01)
+    began = time.monotonic()
+    output(50)
+    print(time.monotonic() - began)
+    exits or output(100)
+    open("done", "w").close()
+"""
+    with submitted(client, slow_recipe(tmp_path), early_rank.replace(" ", "-")):
+        ended = launch(DRIFTING + program, 2, StepWait=0, FirstWait=PATIENCE_S)
+    assert ended.returncode == 0 and float(ended.stdout) < PATIENCE_S, ended.stderr

@@ -329,6 +329,15 @@ def test_the_backlog_of_a_replaced_job_never_overwrites_a_later_steps_value():
     assert seen == [3, 10, 10, 5, 11]
 
 
+@pytest.mark.parametrize("first", [(OLD, 3, True), (NEW, 10, False)])
+def test_a_true_stop_of_any_step_stays_in_a_run_of_the_engine(first):
+    run_state = RunState(cursors={OLD: Cursor(0, Watermark(3)), NEW: Cursor(10, Watermark(10))})
+    for pipeline, step, value in first, (OLD, 4, not first[2]), (NEW, 11, False):
+        summary = PipelineSummary(settings={pipeline: Setting(step, "stop", encode(value))})
+        run_state = take_settings(run_state, ProgressReport(pipelines=summary), is_engine=True)
+    assert run_state.schedule.steering["stop"].decode() is True
+
+
 def test_cancelling_an_unknown_job_does_no_harm(cluster):
     cluster.hear("analyst", m.Cancel(77))
     assert (cluster.take("analyst", m.Reply), cluster.actions) == ([m.Reply()], [])

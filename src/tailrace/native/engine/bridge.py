@@ -6,7 +6,6 @@ from contextlib import contextmanager
 from math import inf
 from typing import Any
 
-import numpy as np
 from msgspec.structs import replace
 
 from tailrace.bridge import Bridge
@@ -52,7 +51,7 @@ class EngineBridge(Bridge):
         def look() -> None:
             after_flush()
             value = machine.session and machine.session.schedule.steering.get(STOP)
-            if value and not machine.closing and np.nan_to_num(value.decode()).any():
+            if value and not machine.closing and value.is_true:
                 shell.after_flush = after_flush
                 call()
 
@@ -111,6 +110,19 @@ class EngineBridge(Bridge):
         self._shell.hurry(self.position - 1)
         outbox = self._machine.outbox
         self._shell.wait(lambda: not (self.has_cluster and outbox.pending()), TIMEOUTS.abandon * TICK_S)
+
+    def wait_for_slower_ranks(self, timeout_s: float) -> None:
+        """Waits until the cluster knows that all ranks have come as far as this one."""
+        machine = self._machine
+
+        def have_come() -> bool:
+            session = machine.session
+            if session is None or session.links.lost or session.schedule.aborted or machine.closing:
+                return True
+            return machine.is_between_legs or session.schedule.passed_by_all >= self.position
+
+        if self.size > 1:
+            self._shell.wait(have_come, timeout_s)
 
     def is_kept_up_with(self, timeout_s: float) -> bool:
         """Whether the next step is admitted, and all steps before it are analysed.

@@ -204,7 +204,7 @@ class Feed:
         if may_have_moved or is_unsure or skipped_steps > 0 or not all(map(self._is_unread_value, lost)):
             if lost and not is_unsure:
                 self._latest_fault = step.faults[min(lost)]
-            if not may_have_moved and self.bridge.is_kept_up_with(self._time_for_news_s()):
+            if not may_have_moved and self._is_kept_up_with():
                 is_patient = self.is_flowing = True
             declared = self._declaration(step)
             self._adopt(step)
@@ -213,9 +213,11 @@ class Feed:
         self._note_faults(step)
         return is_patient
 
-    def _time_for_news_s(self) -> float:
-        settings = self._settings
-        return min(settings.put_timeout, settings.first_wait) if self.is_flowing else 0
+    def _is_kept_up_with(self) -> bool:
+        """A step that a slower rank has yet to put is no backlog, so the analyses' time begins after that."""
+        first_wait_s = self._settings.first_wait if self.is_flowing else 0
+        self.bridge.wait_for_slower_ranks(first_wait_s)
+        return self.bridge.is_kept_up_with(min(self._settings.put_timeout, first_wait_s))
 
     def _is_unread_value(self, name: str) -> bool:
         """A single value is rank 0's alone, so the other ranks would not join a leg without it."""

@@ -138,6 +138,8 @@ class Schedule(Message):
     """
     has_backlog: bool = False
     """Steps of an earlier leg are still being analysed. Only the ranks of the ADIOS2 engine are told."""
+    passed_by_all: int = 0
+    """Every rank has put or skipped the steps before this one. Again only the engine's ranks are told."""
 
     @property
     def version(self) -> tuple[int, int]:

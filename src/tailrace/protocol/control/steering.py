@@ -42,6 +42,11 @@ class Numbers(Struct, frozen=True, array_like=True, gc=False):
         value: SteeringValue = stored.astype(self.dtype).reshape(self.shape) if self.shape else stored.item()
         return value
 
+    @property
+    def is_true(self) -> bool:
+        """Whether it stops a program on the ADIOS2 engine. NaN does not."""
+        return bool(np.nan_to_num(self.decode()).any())
+
 
 class Setting(NamedTuple):
     """What an analysis has published for the simulation."""

@@ -179,7 +179,7 @@ class Admission:
             run_state, progress, self.budget, was_present=bool(self.progress and self.progress.present)
         )
         run_state = self.reasons.note_missed(before, run_state, self._running, verdicts.declined)
-        run_state = steering.take_settings(run_state, progress)
+        run_state = steering.take_settings(run_state, progress, self._is_engine)
         run_state = leases.renew(run_state, self._jobs, progress, verdicts.agreed)
         run_state = start_invited(run_state, self._running, verdicts.agreed)
         run_state = self._dependencies.follow(before, run_state)
@@ -251,7 +251,7 @@ class Admission:
         self._run_state = replace(self.run_state, awaits_workers=True)
 
     def steer(self, name: str, numbers: Numbers) -> None:
-        self._run_state = steering.with_values(self.run_state, {name: numbers})
+        self._run_state = steering.with_value(self.run_state, name, numbers, self._is_engine)
 
     def hold_states(self, states: Collection[tuple[int, int]], wanted: dict[int, list[int]]) -> None:
         self._run_state = leases.hold_states(self.run_state, states, wanted)
@@ -260,11 +260,13 @@ class Admission:
         """Takes in how far the ranks have come, and whether the run is ending."""
         old, ranks = run_state.schedule, progress.ranks
         reached = old.reached if run_state.has_ended else max(old.reached, progress.reached)
+        passed_by_all = max(old.passed_by_all, min(progress.low, reached)) if self._is_engine else 0
         if not (ranks.disconnected and self._first_disconnected):
             self._first_disconnected = ranks.disconnected
         schedule = replace(
             old,
             reached=reached,
+            passed_by_all=passed_by_all,
             aborted=endings.graver(old.aborted, ranks.why_not_closed(self._first_disconnected)),
             unknown_before=reached if self.verdicts_unknown and progress.present else old.unknown_before,
         )

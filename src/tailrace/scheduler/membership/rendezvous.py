@@ -57,8 +57,8 @@ class _Lobby:
     """The ranks that have been told where their holders are."""
     unanswered: frozenset[Link] = frozenset()
     """The ranks whose machines have stopped answering. They may be dead, so no run is formed of them."""
-    told: dict[Link, bool] = field(default_factory=dict)
-    """The ranks that have been told to wait since the last reminder, and whether that was for a mistake."""
+    told: dict[Link, tuple[bool, int]] = field(default_factory=dict)
+    """The ranks that have been told to wait since the last reminder, with `fatal` and `earliest_leg`."""
     answered_call: int = 0
     """The latest roll call that it has answered. They are numbered by the scheduler's ticks."""
     owes_answer_since: int | None = None
@@ -225,7 +225,8 @@ class Rendezvous:
                 self._tell(self._awake.pop(origin), cohorts.SEPARATE_PROCESSES)
             elif isinstance(verdict, m.Wait) and not unconfirmed:
                 has_hint = not verdict.fatal and any(other[1:] != origin[1:] for other in self._cohorts)
-                self._tell(cohort, m.Wait(f"{verdict.reason} {_OTHER_LAUNCH}") if has_hint else verdict)
+                reason = f"{verdict.reason} {_OTHER_LAUNCH}" if has_hint else verdict.reason
+                self._tell(cohort, replace(verdict, reason=reason))
             elif isinstance(verdict, Run) and not (obstacle or unconfirmed):
                 return replace(verdict, id=run_id)
             else:
@@ -272,10 +273,10 @@ class Rendezvous:
         self._instances, self._has_news = None, False
 
     def _tell(self, cohort: _Cohort, wait: m.Wait) -> None:
-        self.state = wait
+        self.state, gist = wait, (wait.fatal, wait.earliest_leg)
         for lobby, links in cohort.links.items():
-            if untold := [link for link in links if lobby.told.get(link) != wait.fatal]:
-                lobby.told |= dict.fromkeys(untold, wait.fatal)
+            if untold := [link for link in links if lobby.told.get(link) != gist]:
+                lobby.told |= dict.fromkeys(untold, gist)
                 self._send(lobby, [(wait, untold)])
 
     def _send(self, lobby: _Lobby, answers: list[tuple[m.Directions | m.Wait, list[Link]]]) -> None:

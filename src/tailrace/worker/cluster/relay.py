@@ -99,6 +99,8 @@ class Relay:
         """Whether to send the report now. Commits that nobody awaits are left to a heartbeat."""
         if progress.adds_to(sent):
             return True
+        if progress.low != sent.low and self._view.run and self._view.run.listener:
+            return True  # The ranks of the ADIOS2 engine may be waiting for `Schedule.passed_by_all`.
         if progress.pipelines.watermarks == sent.pipelines.watermarks:
             return False
         return self._awaited(progress) != self._awaited(sent)

@@ -75,7 +75,11 @@ class Coordinator:
     ) -> None:
         self.committed: Watermark | None = None
         self.setting: Setting | None = None
-        """Its latest committed steering value, until the run state has that."""
+        """Its latest committed steering value, until the run state has that.
+
+        The ADIOS2 engine acts on the first true value, so for its runs no later one replaces that.
+        """
+        self._steers_engine = bool(view.run and view.run.listener)
         self._steers, self._shards = analysis.spec.steers, analysis.spec.shards
         self.error = ""
         """Why every step fails, if the analysis can no longer run at all."""
@@ -166,7 +170,8 @@ class Coordinator:
             quick, step = self._view.summary_readers, record.watermark.step - 1
             if self._pipeline.id in quick and self._view.readers_of(step) - quick:
                 self._services.tell(self._view.me, m.Concluded(self._pipeline.id, step), b"")
-            if record.numbers and self._steers:
+            is_stopping = self._steers_engine and self.setting and self.setting.numbers.is_true
+            if record.numbers and self._steers and not is_stopping:
                 self.setting = Setting(step, self._steers, record.numbers)
         if self.setting and self.setting.step < cursor.watermark.step:
             self.setting = None

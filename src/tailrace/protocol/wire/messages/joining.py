@@ -102,6 +102,11 @@ class Wait(Message):
     """Whether the cause is a mistake, such as clashing declarations, so that waiting will not help."""
     is_crowded: bool = False
     """Whether it comes from a worker that has no file for the rank's link, and now hangs up."""
+    earliest_leg: int = 0
+    """No leg with fewer redistributions can begin, since another rank has gone past it or has left.
+
+    Only the ranks of the ADIOS2 engine are told, as each of those decides for itself whether to wait.
+    """
 
     @property
     def awaited(self) -> str:
