@@ -24,3 +24,9 @@ Having the relay tree's root decide was considered, and not built. It has all th
 Fencing that scheduler off takes the log, which is what a stand-in does. The bug therefore needs workers that cannot write beside the contact file, or the loss of all stand-ins, for which see [4521](4521-nobody-goes-on-unattended.md).
 
 `tests/model/test_verdicts.py` shows that a rank and its primary see the same whichever verdict another rank has had.
+
+## Another way to it
+
+At `8d3913c7`, seed 1102000 of the generator with `--on faults outages kills restarts maintenance` walls the scheduler and its rack off for 50 s, on a cluster without stand-ins.
+Rank 0 closes meanwhile, and its primary is behind the wall. After 30 s it names two steps as undelivered, and those are later `lost`. That rank never had them `accepted`.
+The seed passes with `stand-ins` on. The generator's judge has no excuse for this, and we added none.

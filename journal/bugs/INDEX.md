@@ -1546,6 +1546,7 @@ This page is generated. [The README](README.md) explains it.
 | [11203](11203-an-agreed-invitation-leaves-its-tiles-off-the-books.md) | An invitation that is agreed to and passed over leaves its tiles off the books | promise |
 | [11204](11204-the-judge-blames-a-step-that-a-dead-rank-never-put.md) | The judge blames ranks for a step that a dead rank never put | none |
 | [11205](11205-the-status-says-that-one-worker-is-left.md) | The status says that one worker is left, although several serve | promise |
+| [11206](11206-a-value-names-a-skipped-step-as-a-gap.md) | After a restart and a quick redistribution, a value names a skipped step as a gap | promise |
 | [11301](11301-a-growing-wave-passes-for-convergence.md) | A growing wave passes for convergence | wrong |
 | [11500](11500-a-new-cluster-counts-accepted-steps-as-skipped.md) | A new cluster counts a few accepted steps as skipped | wrong |
 

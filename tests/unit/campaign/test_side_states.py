@@ -7,7 +7,7 @@ from msgspec.structs import replace
 
 from tailrace.protocol.state import lineage, parents, side_states
 from tailrace.protocol.state.legs import Leg
-from tailrace.protocol.state.snapshots import Clock, History, Segment, Snapshot, surviving_in
+from tailrace.protocol.state.snapshots import Clock, History, Segment, Snapshot, surviving_in, usable
 
 
 class Memory:
@@ -193,3 +193,13 @@ def test_no_run_of_a_random_campaign_takes_a_marked_state_of_another_name(checkp
             assert {(str(state.run), state.step) for state in owed} <= memory.kept
             assert {(str(number), step) for step in marks[::-1][:places]} <= memory.kept
             assert places or names.get(follows) != name
+
+
+def test_a_state_stays_exact_for_steps_that_both_a_restart_and_its_parent_have_skipped():
+    """Run "a" skipped the steps 34 to 36. Run "b" goes on from it at step 35, and skips that one."""
+    segments = [Segment(Leg("a"), 0, 37), Segment(Leg("b"), 35, 36, Leg("a"))]
+    of_parent = Snapshot("x", None, 1, Leg("a"), 1, 1, 33, 37, is_checkpoint=False)
+    own = replace(of_parent, run=Leg("b"), step=36)
+    kept = side_states.worth_keeping(History(segments, [of_parent, own]), "x", 2)
+    assert usable(History(segments, kept), "x")[-1].is_exact_for(36)
+    assert of_parent in kept  # The simulation may yet return to that run's end.

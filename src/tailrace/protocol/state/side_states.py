@@ -27,6 +27,7 @@ from tailrace.protocol.state.snapshots import (
     furthest,
     surviving_in,
     surviving_states,
+    usable,
 )
 
 ALL_VERSIONS = 5
@@ -74,13 +75,23 @@ def worth_keeping(
         return []
     latest, shares = history.segments[-1], _shared_out(history, checkpoints, saved)
     own = _marked(_line(history, latest.run), shares.checkpoints)
-    kept = [*shares.side_states, *own, *surviving_states(history, analysis)[-1:]]
+    kept = [*shares.side_states, *own, *_latest(history, analysis)]
     if lineage.has_added_steps(history, latest):
         return kept
     # A run that has made no state needs no place, so it displaces nothing.
     ids = {state.id for state in kept}
     rest = ascending(state for state in history.snapshots if state.id not in ids)
     return _first([*kept, *reversed(rest)], _places(checkpoints) + 1)
+
+
+def _latest(history: History, analysis: str) -> list[Snapshot]:
+    """The last state's furthest entry, and the one that is furthest for the latest run.
+
+    Those differ if a parent had skipped steps beyond the restart, which count only in its own run.
+    """
+    states = surviving_states(history, analysis)
+    runs = {state.run for state in usable(history, analysis)[-1:]}
+    return [*dict.fromkeys([state for state in states if state.run in runs][-1:] + states[-1:])]
 
 
 def _places(checkpoints: int) -> int:
