@@ -24,7 +24,7 @@ None has landed. It was found an hour before the release's last changes, and we 
 | The executor remembers the values of slow calls across a `Load` | The same proof is needed, and no plan has memory for those values. |
 | An install leaves alone each pipeline whose workers and resumed step are unchanged | This is the real cure, and would make every failover cheaper. But values that were under way at the seal must be sent again, and states must be fenced by pipeline and not by epoch. That is a change of the protocol. |
 
-Until then, call `wait_for_analysis` after each redistribution, or redistribute less often than such a step takes.
+Until then, the legs have to be longer than such a step. Calling `wait_for_analysis` helps only with a step that is short enough to run twice before it counts as hung.
 
 ## Test
 
