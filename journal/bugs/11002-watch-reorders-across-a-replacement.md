@@ -1,6 +1,6 @@
 # 11002: `watch` mixes a slow alert's steps with its replacement's, and tells one firing twice
 
-State: fixed. Harm: promise. Found by the tester of the record, a model.
+State: open. Harm: promise. Found by the tester of the record, a model.
 
 ## How it showed
 
@@ -10,14 +10,11 @@ An alert that was behind was replaced. `watch` printed steps 33, 67, 68, 34, 69,
 
 Its feed gave each job's analyses tracks of their own, so the replacement's first result had no step before it.
 
-## Fix
-
-The analyses of one name share a track, as they do on the dashboard. A hung one is still overtaken.
-
 ## Test
 
-`test_a_replacement_does_not_overtake_an_alert_that_is_behind` in `tests/cluster/cli/test_notify.py`. The tester's script passes.
+`test_a_firing_that_lasts_through_a_replacement_is_told_once` in `tests/cluster/cli/test_notify.py` is an expected failure.
 
-## Cost
+## What did not work
 
-`watch` shows the replacement's results only once the old analysis has worked off its steps.
+We let the analyses of one name share a track, as they do on the dashboard. That cured the tester's case, but held the replacement's own firings back until the old alert had caught up: [11551](11551-a-replacements-firing-waits-for-the-old-alert.md).
+A late alarm is worse than a repeated one, so the change was undone. Order and promptness cannot both hold for one stream. The printed lines could be ordered while the notices are not, but a firing would still be told twice.

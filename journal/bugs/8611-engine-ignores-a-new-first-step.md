@@ -14,11 +14,11 @@ The number at which the last run had ended always won.
 
 A `FirstStep` that has changed, and is not the next step anyway, ends the present run and begins one at that step. That holds with a file for each step too.
 
-A second rollback to the same step leaves the parameter unchanged, as a file that goes on does. So once a program has changed `FirstStep`, a file that repeats the last value aborts the analysis and says why (`native/engine/files.py`). 0.8.0 ignored such changes, so no program can have relied on them.
+A second rollback to the same step leaves the parameter unchanged, as a file that goes on does. So once a program has changed `FirstStep`, a file that repeats the last value aborts the analysis and says why (`native/engine/files.py`). An append is exempt until the program has jumped ([11550](11550-the-engine-refuses-appends-to-a-numbered-file.md)).
 
 ## What stays open
 
-A program that has never changed `FirstStep` may roll back to that very step. It makes the calls of a code with a file for each step and a fixed settings file, which 0.8.0's manual allows, so no rule can refuse it.
+A program that has never changed `FirstStep` may roll back to that very step. It makes the calls of a code with a file for each step and a fixed settings file, which 0.8.0's manual allows, so no rule can refuse it. The same holds for a first rollback to the `FirstStep` of the file that it appends to.
 
 ## Test
 

@@ -2,7 +2,7 @@
 
 This page is generated. [The README](README.md) explains it.
 
-## Open: 46
+## Open: 47
 
 | Number | Bug | Harm |
 |---|---|---|
@@ -38,6 +38,7 @@ This page is generated. [The README](README.md) explains it.
 | [10203](10203-new-workers-get-ranks-while-cold.md) | New workers get ranks before they have loaded the jobs | stops |
 | [10552](10552-a-rank-that-holds-the-gil-notices-a-cut-late.md) | A rank whose solver holds the GIL notices a cut late | stops |
 | [10603](10603-a-middle-job-still-skips-for-a-flood.md) | A job between the top one and a flood still skips a few steps | promise |
+| [11002](11002-watch-reorders-across-a-replacement.md) | `watch` mixes a slow alert's steps with its replacement's, and tells one firing twice | promise |
 | [11004](11004-legs-starve-a-long-step.md) | A lower job never finishes a step that takes longer than a leg | stops |
 | [11008](11008-an-alert-on-a-spectrum-stays-quiet.md) | An alert on a spectrum stays quiet for good once the time step changes | untold |
 | [11009](11009-a-lasting-firing-is-told-again.md) | A `submit --keep --notify` that is run again tells of a firing a second time | promise |
@@ -119,7 +120,7 @@ This page is generated. [The README](README.md) explains it.
 | [10700](10700-full-cores-crowd-the-ranks-onto-few-workers.md) | On full cores, the ranks crowd onto ever fewer workers | stops |
 | [11300](11300-errors-of-skewed-series-cover-too-seldom.md) | Two errors cover the mean of a skewed series too seldom | wrong |
 
-## Fixed: 1425
+## Fixed: 1427
 
 | Number | Bug | Harm |
 |---|---|---|
@@ -1529,7 +1530,6 @@ This page is generated. [The README](README.md) explains it.
 | [10602](10602-a-pool-gives-a-worker-its-second-signal.md) | A pool gives a retiring worker its second signal | lost |
 | [11000](11000-false-blind-after-a-leg.md) | `--notify` calls a sound alert on a spectrum blind after each redistribution | untold |
 | [11001](11001-a-restarted-recorder-tells-no-firing.md) | A killed `submit --keep --notify` that is run again tells nothing of a firing in between | untold |
-| [11002](11002-watch-reorders-across-a-replacement.md) | `watch` mixes a slow alert's steps with its replacement's, and tells one firing twice | promise |
 | [11003](11003-a-failing-window-is-told-as-warmup.md) | An alert on a window that fails is told as `warmup`, and a second one not at all | untold |
 | [11006](11006-a-brief-stop-sends-no-signal.md) | A `stop` that is true on one step sends no `StopSignal` if its analysis is behind | untold |
 | [11007](11007-legs-wait-for-a-silent-worker.md) | After a worker has gone silent, every later redistribution takes 1 to 3 s more | promise |
@@ -1549,6 +1549,8 @@ This page is generated. [The README](README.md) explains it.
 | [11206](11206-a-value-names-a-skipped-step-as-a-gap.md) | After a restart and a quick redistribution, a value names a skipped step as a gap | promise |
 | [11301](11301-a-growing-wave-passes-for-convergence.md) | A growing wave passes for convergence | wrong |
 | [11500](11500-a-new-cluster-counts-accepted-steps-as-skipped.md) | A new cluster counts a few accepted steps as skipped | wrong |
+| [11550](11550-the-engine-refuses-appends-to-a-numbered-file.md) | The engine refuses a program that numbers its files rightly, and appends to them | stops |
+| [11551](11551-a-replacements-firing-waits-for-the-old-alert.md) | A replacement's firing is not told until the replaced alert has caught up | untold |
 
 ## Intended: 2
 

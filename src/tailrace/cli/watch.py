@@ -133,7 +133,7 @@ def follow(client: Client, name: str, analyses: list[str], start: int | None, ou
     else:
         output.note(f"Waiting for results of {_listed(reading)}")
     watch = _Watch(job, analyses, output)
-    feed = JobFeed(analyses, max(0, start or 0), follows_name=True, joins_jobs=True, is_strict=False)
+    feed = JobFeed(analyses, max(0, start or 0), follows_name=True, is_strict=False)
     feed.follow(job.id)
     # The alerts that have come before the cluster is stopped still get their command.
     with suppress(ClusterStopped), FeedShell(client.directory, feed) as shell:

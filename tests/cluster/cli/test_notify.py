@@ -300,7 +300,9 @@ def test_a_recorder_that_is_run_again_tells_of_what_fired_meanwhile(cluster, cli
     assert [event["step"] for event in events(log) if event["event"] != "closed"] == [0, 2]
 
 
-def test_a_replacement_does_not_overtake_an_alert_that_is_behind(cluster, client, recipe, tmp_path):
+@pytest.mark.slow
+@pytest.mark.xfail(raises=AssertionError, reason="bug 11002, which shows only while the old alert is behind")
+def test_a_firing_that_lasts_through_a_replacement_is_told_once(cluster, client, recipe, tmp_path):
     log, gate = tmp_path / "told", tmp_path / "gate"
     recipe.write_text(GATED.format(gate=str(gate), more="").replace("while", "if").replace("0.01", "1"))
     assert run("submit", cluster.address, recipe, "--name", "behind")[0] == 0
@@ -320,9 +322,27 @@ def test_a_replacement_does_not_overtake_an_alert_that_is_behind(cluster, client
         eventually(lambda: {json.loads(line)["step"] for line in watch.out[:]}.issuperset(wanted))
         client.job("behind").cancel()
         assert watch.wait() == 0
-    steps = [json.loads(line)["step"] for line in watch.out]
-    assert steps == sorted(steps)
     assert [event["step"] for event in events(log)] == [1]
+
+
+@pytest.mark.slow
+def test_a_replacement_fires_at_once_though_the_old_alert_is_behind(cluster, client, recipe, tmp_path):
+    log, gate = tmp_path / "told", tmp_path / "gate"
+    slowly = GATED.format(gate=str(gate), more="").replace("while", "if").replace("0.01", "2")
+    recipe.write_text(slowly.replace("above=5", "above=50"))
+    assert run("submit", cluster.address, recipe, "--name", "slow")[0] == 0
+    with Command("watch", cluster.address, "slow", "--json", "--on-alert", f"cat >> {log}") as watch:
+        with tailrace.Bridge(cluster.address, rank=0, size=1, arrays={"phi": BLOCK}) as bridge:
+            put_all(bridge, 0)
+            watch.line('"step": 0')
+            put_all(bridge, *[9] * 30)
+            recipe.write_text(RECIPE)
+            assert run("submit", cluster.address, recipe, "--name", "slow", "--replace")[0] == 0
+            eventually(lambda: put_all(bridge, 9) or events(log))
+            shown = {json.loads(line)["step"] for line in watch.out[:]}
+            gate.touch()
+        client.job("slow").cancel()
+    assert not shown.issuperset(range(events(log)[0]["step"]))
 
 
 @pytest.mark.slow

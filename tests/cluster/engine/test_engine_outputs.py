@@ -272,6 +272,22 @@ for steps in {files}:
     assert ended.returncode == 0 and ended.stderr.count("FirstStep is still 1") == 2
 
 
+@pytest.mark.parametrize(("steps", "errors"), [([0, 1, 2, 3, 4, 5], 0), ([0, 1, 2, 3, 0, 0], 2)], ids=str)
+def test_an_append_repeats_its_files_first_step_unless_the_program_has_gone_back(
+    steps, errors, launch, client
+):
+    program = f"""
+for step in {steps}:
+    io.set_parameter("FirstStep", str(step - step % 3))
+    with adios2.Stream(io, str(step // 3), "a") as stream:
+        write(stream, step)
+"""
+    with submitted(client, peaks, f"appended-{errors}") as job:
+        ended = launch(WRITE + program, 2, Output="one")
+        assert errors or values(published(job.latest())["peak"]) == steps
+    assert ended.returncode == 0 and ended.stderr.count("FirstStep is still") == errors
+
+
 @pytest.mark.xfail(strict=True, raises=AssertionError, reason="bug 8610")
 def test_two_files_that_one_io_appends_to_in_turns_are_not_one_run(launch, client):
     with submitted(client, peaks, "one-io-in-turns") as job:

@@ -69,6 +69,7 @@ class OutputSeries:
     def note_file(self, settings: Settings, path: str, appends: bool) -> None:
         """Says which file the next output belongs to. The path is empty if it is unknown."""
         if not self.goes_on_with(settings):
+            self._files.has_jumped |= self._position is not None
             self.end_run()
             self._next_number = None
         if not (appends and path and path == self._file):
