@@ -67,3 +67,19 @@ It has no storms, tight memory, slow links, captures, steering or ranks that hol
 So the scenarios, `maintenance`, `crowds` and `priorities` stay. So does the seeded part of `campaign.py`: the generator finds its five planted bugs, but its regression seeds are not stories yet.
 
 Seeds 3 and 17 of the old redistribution driver passed with the first of their two bugs put back, and the code of the second is gone. A short story takes their place, and it does not show that bug either.
+
+## Fresh seeds before 0.9.0
+
+These ran on four shared cores, on the commits from `ceb5a862` to `4d336367`. A first batch of the generator from 1100000 was cut short and not counted, and showed [11203](bugs/11203-an-agreed-invitation-leaves-its-tiles-off-the-books.md).
+
+| Seeds | How many | What failed |
+|---|---|---|
+| The generator, from 1100200 | 165 | [11207](bugs/11207-a-gap-takes-in-skipped-first-legs.md) |
+| With `legs slow-starts visitors priorities restarts` on, from 1101000 | 63 | [11206](bugs/11206-a-value-names-a-skipped-step-as-a-gap.md) |
+| With `faults outages kills restarts maintenance` on, from 1102000 | 33 | One more way to the open bug 4528 |
+| `campaign` | 35 | |
+| `maintenance` | 154 | [11205](bugs/11205-the-status-says-that-one-worker-is-left.md) |
+| `late` | 77 | [11204](bugs/11204-the-judge-blames-a-step-that-a-dead-rank-never-put.md), in the judge |
+| Eight other scenarios | 328 | |
+
+None lost an accepted step or gave a wrong value. About one seed of the generator in a hundred still fails, so more seeds would find more.

@@ -2,7 +2,7 @@
 
 This page is generated. [The README](README.md) explains it.
 
-## Open: 47
+## Open: 48
 
 | Number | Bug | Harm |
 |---|---|---|
@@ -44,6 +44,7 @@ This page is generated. [The README](README.md) explains it.
 | [11009](11009-a-lasting-firing-is-told-again.md) | A `submit --keep --notify` that is run again tells of a firing a second time | promise |
 | [11011](11011-an-end-while-the-recorder-is-dead-is-untold.md) | A `submit --keep --notify` that is run again does not tell of a run that ended in between | untold |
 | [11051](11051-strided-slice-overruns-put.md) | An admitted slice with strides overruns every `put` | promise |
+| [11207](11207-a-gap-takes-in-skipped-first-legs.md) | The gap before a restart also names the steps of its skipped first legs | promise |
 | [11250](11250-a-job-cancelled-as-it-starts-keeps-a-member-finished.md) | A kept job that is cancelled as it starts keeps its member `finished` | promise |
 | [11400](11400-a-rack-with-the-slurm-scripts-node-loses-steps.md) | The loss of a rack with a Slurm job's first node can lose accepted steps | lost |
 | [11401](11401-a-fallback-is-taken-for-a-module-that-was-not-copied.md) | A function takes its fallback for a module that was not copied | wrong |

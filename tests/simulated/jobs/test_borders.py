@@ -18,7 +18,7 @@ from tailrace.scheduler.jobs import registry, submission
 from tailrace.scheduler.jobs.borders import tenants
 from tests.reasons import without_parent
 from tests.simulated.borders import NEVER_S, Borders, alert, sums
-from tests.simulated.campaign import LENGTH, Asker, Edition, SimulatedDirectory, expected, recipe
+from tests.simulated.campaign import LENGTH, Asker, Edition, SimulatedDirectory, expected, named_gaps, recipe
 from tests.simulated.jobs.test_neighbours import data_room
 from tests.simulated.redistribution import MovingRun
 from tests.simulated.world import Executor, both_ways
@@ -507,3 +507,24 @@ def test_a_lower_job_finishes_a_step_that_takes_longer_than_a_leg(story, monkeyp
             story.run.redistribute()
         world.run(1)
     assert has_committed()
+
+
+OVERSTATED = pytest.mark.xfail(strict=True, raises=AssertionError, reason="bug 11207")
+
+
+@pytest.mark.parametrize("first_step", [9, pytest.param(11, marks=OVERSTATED)])
+def test_the_gap_before_a_restart_does_not_take_in_a_first_leg_that_was_skipped(story, first_step):
+    put(story, 6)
+    story.run.end(killed=False)
+    story.world.compile_s[story.placement.job_versions()[-1].id] = 8
+    story.run = MovingRun(story.world, "restart", first_step, 0.1, edges=[0, 6, LENGTH])
+    story.world.run(30, story.run.is_admitted)
+    put(story, 2, waits=False)
+    open_next_leg(story)
+    put(story, 1)
+    story.run.end(killed=False)
+    story.world.run(30, lambda: all(job.is_over for job in story.placement.jobs))
+    (result,) = story.results(
+        "total", [story.placement.job(story.placement.job_versions()[-1].spans[-1].job)]
+    )
+    assert named_gaps(result.reason) == {*range(9, first_step)}
