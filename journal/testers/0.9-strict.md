@@ -33,7 +33,8 @@ A model that had written none of these changes checked them at `ceb5a862` and ju
 | `waking` does not catch 6001 | Unchanged. The generator has that bug planted. |
 | Seeds 3 and 17 of the redistributions, the promises without a record, and the old cases | Not checked. |
 
-All 67 expected failures of the suite were run with `--runxfail`. Each failed where it shows its own bug, and none by running out of patience.
+All 67 expected failures of the suite were run with `--runxfail`, and so were 12 that came later. Each failed where it shows its own bug, and none by running out of patience.
+The cases that are marked `chance` still pass whether or not their bug shows. In five runs each, that of 4521 showed four times, so its mark is right. That of 4531 showed five times, which is too few to make it strict. The others were not run.
 
 ## The fault tests that have lost lines since 0.8.0
 
@@ -52,8 +53,8 @@ All 67 expected failures of the suite were run with `--runxfail`. Each failed wh
 | `test_pulses.py`, the expected failure of 7461 | It is a test that passed, and became an expected failure as its fix was undone. Its body is the same, and the bug is listed. |
 | `test_takeover.py`, an old worker that answers calls | It was deleted, and still passes. The test in which no silent worker is given up covers it. **With `--lost-timeout` it differs:** see below. |
 | The pool's tests of `9d97844d` | Yes. All three new tests fail with the fix taken out. |
-| The pool's case `full`, in `f4c7aa1d` | No. Nothing ran it any more. **Restored** as the long check `pool-full`. |
-| The cases of 8505 and 10102, which [a tester](0.9-second-pool.md) found replaced by less | **Restored** as `pool-newcomer` and `pool-time-limit`. All three fail on 0.8.0, and pass now. `pool-full` and `pool-newcomer` have since become tests in `tests/promises/short/test_pools.py`. |
+| The pool's case `full`, in `f4c7aa1d` | No. Nothing ran it any more. **Restored** as a long check, and since then a test in `short/test_pools.py`. |
+| The cases of 8505 and 10102, which [a tester](0.9-second-pool.md) found replaced by less | **Restored** in the same way, and the second stays as the long check `pool-time-limit`. All three cases failed on 0.8.0, and passed on the new source. `pool-full` and `pool-newcomer` have since become tests in `tests/promises/short/test_pools.py`. |
 
 ## Later changes by others
 
@@ -65,6 +66,8 @@ All 67 expected failures of the suite were run with `--runxfail`. Each failed wh
 | A bursty series has 8,000 steps for 5,000 (11300) | The bound on coverage is the same. Stops come later, which is the stated cost: by step 5,000 there are 141, and 99% of them are covered. |
 | A resumed `error` may differ by a tenth (11300) | It is looser, since the old state lacks what the error now needs. Two of 24 elements differ, by at most 6%. |
 | The tests of 8303, 8611 and 8619 | Yes. Each old case is now a passing test, of the right answer or of a refusal. |
+| The tests of 8609, 8901 and 8009, and `slow_recipe` of the engine's waits | Yes. Each old case is now a passing test, and the recipe's old form is its default. |
+| `test_seating.py` and `test_leaving.py` (10600, 10601) | Yes. The first follows the new rule over twelve cases in place of three, and the second changes only its mocks. |
 
 ## Two differences from 0.8.0
 
@@ -82,3 +85,24 @@ That rule is the fix of [521](../bugs/521-lower-priority-holds-back-higher.md), 
 My first guess was far worse, at most steps of 7 seeds in 21. Those seeds had also drawn tasks of 0.3 s, which is a true overload.
 
 **`--lost-timeout` now lets a new cluster begin beside an old worker that answers its calls but cannot dial it.** In 0.8.0 the answer prevented that. Within one cluster both releases give such a worker up, and the option is the operator's consent.
+
+## The long checks
+
+They ran one at a time on four cores, with fresh seeds, and at times beside simulations of the lowest priority. **Each kept every promise.** The other checks were not run here.
+
+| Check | Its `--seed` | The source | Seconds |
+|---|---|---|---|
+| `combined` | 394631 | `ceb5a862` | 330 |
+| `scan` | 919127 | `ceb5a862` | 220 |
+| `kept` | 450490 | `ceb5a862` | 504 |
+| `combined` with `--leg-steps 0 --ends killed silent` | 757854 | `ceb5a862` | 260 |
+| `campaign` | 94071 | Between that and `b39d8c3e` | 485 |
+| `waking` | 850368 | The same | 328 |
+| `combined-one-leg` | 89960 | The same | 271 |
+| `late-workers` | 594167 | The same | 322 |
+| `mixed-priorities` | 280786 | `b39d8c3e` | 238 |
+| `endings-lists` | 545757 | `b39d8c3e` | 310 |
+| `sums` | 13491 | `b39d8c3e` | 419 |
+| `planned-limit` | 240067 | `b39d8c3e` | 439 |
+| `pool-time-limit` | It has none. | `5eb99b6b` | 32 |
+| `two-machines` | 354557 | `5eb99b6b` | 414 |
