@@ -1,6 +1,6 @@
 # 11402: A state goes on although a file that it read unobserved has changed
 
-State: open. Harm: wrong. Found by a model that read the manual of 0.8.0.
+State: partly fixed. Harm: wrong. Found by a model that read the manual of 0.8.0.
 
 ## How it showed
 
@@ -14,8 +14,24 @@ Reads are observed by stand-ins for the C library's functions. These two have no
 
 ## Fix
 
-None was tried. Stand-ins that make the system call themselves should cure the first two. A static binary would take tracing.
+`fstatat`, `statx` and the older `__fxstatat` have stand-ins, which note what that of `stat` notes. This also cures Python's `os.stat` with `dir_fd`, which was unobserved for the same reason.
+
+- `__xstat` and `__fxstatat` pass their call on to whichever of `fstatat` and `__fxstatat` the running C library has. `__xstat` used to call plain `fstatat`, which would now be a stand-in that takes the observer for the caller. Every `stat` of a Python that was built for an old library, as conda's are, would then have counted as compiled code's.
+- Where the library has no `statx`, the stand-in fails with `ENOSYS`, as on an old kernel.
+- The first idea was to make the system calls directly. That would bypass a site's own preloaded library, such as a file system's, so it was not built.
+
+The observer was built against glibc 2.17, with and without optimisation. A small C program got the right answers and one pair of events for each call, under both 2.17 and 2.36. No Python was run under 2.17.
+Twenty lines of shell tools and Python libraries were observed before and after. Only `ls -l`, `stat`, `tar` and `rm -f` of a missing file had other reads.
+
+## What is still open
+
+A program that a step starts notes only paths. So `stat -c %s gain` counts for the file's presence, and not for its size. Noting its `stat` results was not tried: the date of every file that a tool walks past would then reset states.
+A static binary loads no stand-in, and would take tracing.
 
 ## Test
 
-`test_a_size_that_compiled_code_asks_for_is_observed` in `tests/unit/executor/test_reads.py` has both calls as expected failures. The reads of a started program have no test.
+`test_a_size_that_compiled_code_asks_for_is_observed` in `tests/unit/executor/test_reads.py` failed for each of the new calls without the fix. `test_a_size_that_a_started_program_asks_for_is_observed` is an expected failure. A static binary has no test.
+
+## Cost
+
+While reads are observed, each such call writes up to two events, as a `stat` does. A file that a started tool only asks about now counts by its presence.

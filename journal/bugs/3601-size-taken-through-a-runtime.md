@@ -13,4 +13,4 @@ The fix of [3262](3262-size-or-date-of-an-unread-file.md) counted a `stat` only 
 ## Fix
 
 The list of callers is gone. A `stat` by any machine code but Python's counts, if the file is never opened.
-`fstatat` and `statx` have no stand-ins, since older C libraries have no such functions to pass the call on to. The manual says so.
+`fstatat` and `statx` got no stand-ins, since older C libraries have no such functions to pass the call on to. They have some since [11402](11402-some-reads-are-not-observed.md).

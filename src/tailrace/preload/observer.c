@@ -11,12 +11,14 @@
 #include <fcntl.h>
 #include <limits.h>
 #include <stdarg.h>
+#include <stdint.h>
 #include <stdio.h>
 #include <stdlib.h>
 #include <string.h>
 #include <sys/socket.h>
 #include <sys/stat.h>
 #include <sys/syscall.h>
+#include <sys/sysmacros.h>
 #include <sys/uio.h>
 #include <unistd.h>
 
@@ -151,16 +153,28 @@ static int opened(int file, int folder, const char *path, int flags) {
         return file;                                                              \
     }
 
-/* Code that was built for a C library before 2.33 calls `__xstat`, which a later one does not let us look up. */
+/* Code that was built for a C library before 2.33 calls `__xstat` or `__fxstatat`, which a later one does not let
+ * us look up. This passes such a call on, to either kind of library. */
+static int old_status(int version, int folder, const char *path, struct stat *status, int flags);
+
 #define STAT_FUNCTIONS(name, old_name, flags)                                          \
     STAND_IN(int, name, (const char *path, struct stat *status)) {                     \
         note_path('e', AT_FDCWD, path);                                                \
         return note_status(ORIGINAL(name)(path, status), status, CALLER);              \
     }                                                                                  \
     STAND_IN(int, old_name, (int version, const char *path, struct stat *status)) {    \
-        (void)version;                                                                 \
         note_path('e', AT_FDCWD, path);                                                \
-        return note_status(fstatat(AT_FDCWD, path, status, flags), status, CALLER);    \
+        return note_status(old_status(version, AT_FDCWD, path, status, flags), status, CALLER); \
+    }
+
+#define STAT_AT_FUNCTIONS(bits)                                                                                  \
+    STAND_IN(int, fstatat##bits, (int folder, const char *path, struct stat *status, int flags)) {               \
+        note_path('e', folder, path);                                                                            \
+        return note_status(ORIGINAL(fstatat##bits)(folder, path, status, flags), status, CALLER);                \
+    }                                                                                                            \
+    STAND_IN(int, __fxstatat##bits, (int version, int folder, const char *path, struct stat *status, int flags)) { \
+        note_path('e', folder, path);                                                                            \
+        return note_status(old_status(version, folder, path, status, flags), status, CALLER);                    \
     }
 
 OPEN_FUNCTIONS()
@@ -169,6 +183,30 @@ STAT_FUNCTIONS(stat, __xstat, 0)
 STAT_FUNCTIONS(stat64, __xstat64, 0)
 STAT_FUNCTIONS(lstat, __lxstat, AT_SYMLINK_NOFOLLOW)
 STAT_FUNCTIONS(lstat64, __lxstat64, AT_SYMLINK_NOFOLLOW)
+STAT_AT_FUNCTIONS()
+STAT_AT_FUNCTIONS(64)
+
+static int old_status(int version, int folder, const char *path, struct stat *status, int flags) {
+    static int is_old_library;
+    if (!is_old_library && ORIGINAL(fstatat)) return ORIGINAL(fstatat)(folder, path, status, flags);
+    is_old_library = 1;
+    return ORIGINAL(__fxstatat)(version, folder, path, status, flags);
+}
+
+/* The start of the kernel's `struct statx`, which older headers lack. */
+struct extended_status {
+    uint64_t before[4], inode, between[12];
+    uint32_t device_major, device_minor;
+};
+
+/* A C library before 2.28 has none. Code that finds this one by its name is told so, and then asks by `stat`. */
+STAND_IN(int, statx, (int folder, const char *path, int flags, unsigned fields, struct extended_status *status)) {
+    if (!ORIGINAL(statx)) return errno = ENOSYS, -1;
+    note_path('e', folder, path);
+    if (ORIGINAL(statx)(folder, path, flags, fields, status)) return -1;
+    struct stat plain = {.st_dev = makedev(status->device_major, status->device_minor), .st_ino = status->inode};
+    return note_status(0, &plain, CALLER);
+}
 
 STAND_IN(int, access, (const char *path, int mode)) {
     note_path('e', AT_FDCWD, path);

@@ -107,6 +107,8 @@ COMPARED = {
         "presence tables/a.txt",
     ],
     "os.stat('gain').st_mode": ["presence gain"],
+    "os.stat('gain', dir_fd=os.open('.', os.O_DIRECTORY)).st_size": ["presence gain", "size gain"],
+    "with tempfile.TemporaryDirectory() as x: os.mkdir(x + '/a'); open(x + '/a/b', 'w')": [],
     "x = os.stat('gain'); assert pickle.loads(pickle.dumps(x)) == x": ["presence gain"],
     "assert os.stat('gain')[5:7][1] == 1": ["presence gain", "size gain"],
     "*_, date = os.stat('gain')": ["ctime gain", "mtime gain", "presence gain", "size gain"],
@@ -261,28 +263,37 @@ def test_a_hidden_file_changes_a_folders_entries_and_a_new_variable_the_list_of_
     assert [Fingerprints().of(subject) != before[subject] for subject in subjects] == [True, False, True]
 
 
+def reads_of(line, folder, call="0"):
+    """The line may use a file `gain`, and `compiled.ask`, which makes that call."""
+    (folder / "gain").write_text("1")
+    source = f"{COMPILED}int ask(const char *path) {{ struct stat old; struct statx new; return {call}; }}"
+    compiler = ["cc", "-D_GNU_SOURCE", "-shared", "-fPIC", "-o", "compiled.so", "-x", "c", "-"]
+    subprocess.run(compiler, input=source.encode(), cwd=folder, check=True)
+    line = f"threading.Event().wait(0.02); {line}"  # A file's date may lag the clock by a tick.
+    said = subprocess.check_output(
+        [sys.executable, "-c", PROGRAM],
+        input=json.dumps([line]).encode(),
+        cwd=folder,
+        env=os.environ | preload.environment(),
+    )
+    return json.loads(said)[line]
+
+
 @pytest.mark.parametrize(
     "call",
     [
         "stat(path, &old)",
-        *(
-            pytest.param(
-                call, marks=pytest.mark.xfail(strict=True, raises=AssertionError, reason="bug 11402")
-            )
-            for call in ("fstatat(AT_FDCWD, path, &old, 0)", "statx(AT_FDCWD, path, 0, STATX_SIZE, &new)")
-        ),
+        "fstatat(AT_FDCWD, path, &old, 0)",
+        'fstatat64(open(".", O_DIRECTORY), path, (struct stat64 *)&old, 0)',
+        "statx(AT_FDCWD, path, 0, STATX_SIZE, &new)",
+        # This is what `fstatat` becomes in code that was built for a C library before 2.33.
+        "({ int __fxstatat(int, int, const char *, void *, int); __fxstatat(1, AT_FDCWD, path, &old, 0); })",
     ],
 )
 def test_a_size_that_compiled_code_asks_for_is_observed(tmp_path, call):
-    (tmp_path / "gain").write_text("1")
-    source = f"{COMPILED}int ask(const char *path) {{ struct stat old; struct statx new; return {call}; }}"
-    compiler = ["cc", "-D_GNU_SOURCE", "-shared", "-fPIC", "-o", "compiled.so", "-x", "c", "-"]
-    subprocess.run(compiler, input=source.encode(), cwd=tmp_path, check=True)
-    line = "threading.Event().wait(0.02); compiled.ask(b'gain')"  # A file's date may lag the clock by a tick.
-    said = subprocess.check_output(
-        [sys.executable, "-c", PROGRAM],
-        input=json.dumps([line]).encode(),
-        cwd=tmp_path,
-        env=os.environ | preload.environment(),
-    )
-    assert "size gain" in json.loads(said)[line]
+    assert "size gain" in reads_of("assert compiled.ask(b'gain') == 0", tmp_path, call)
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="bug 11402")
+def test_a_size_that_a_started_program_asks_for_is_observed(tmp_path):
+    assert "size gain" in reads_of("subprocess.check_output(['stat', '-c%s', 'gain'])", tmp_path)
