@@ -20,4 +20,4 @@ The blocks are listed by `available_chunks`. Other cells are NaN, and such integ
 
 ## Cost
 
-A byte for each cell of a mesh in several blocks. The HDF5 backend does not say what was written, and gives 0 there.
+A byte for each cell of a mesh in several blocks. The HDF5 backend does not say what was written, and gives 0 there ([11403](11403-unwritten-cells-in-hdf5-are-zeros.md)).

@@ -2,7 +2,7 @@
 
 This page is generated. [The README](README.md) explains it.
 
-## Open: 48
+## Open: 46
 
 | Number | Bug | Harm |
 |---|---|---|
@@ -48,14 +48,12 @@ This page is generated. [The README](README.md) explains it.
 | [11250](11250-a-job-cancelled-as-it-starts-keeps-a-member-finished.md) | A kept job that is cancelled as it starts keeps its member `finished` | promise |
 | [11400](11400-a-rack-with-the-slurm-scripts-node-loses-steps.md) | The loss of a rack with a Slurm job's first node can lose accepted steps | lost |
 | [11401](11401-a-fallback-is-taken-for-a-module-that-was-not-copied.md) | A function takes its fallback for a module that was not copied | wrong |
-| [11402](11402-some-reads-are-not-observed.md) | A state goes on although a file that it read unobserved has changed | wrong |
-| [11403](11403-unwritten-cells-in-hdf5-are-zeros.md) | Unwritten cells of an openPMD series in HDF5 are read as 0 | wrong |
 | [11404](11404-a-put-waits-for-queued-kernels.md) | A put of arrays on a GPU waits for the queued kernels | promise |
 | [11405](11405-a-hang-delays-the-next-leg.md) | An analysis that has just begun to hang delays its job's next leg | stops |
 | [11406](11406-a-second-hung-machine-costs-90-seconds.md) | A second machine on which tasks hang costs 90 s | stops |
 | [11407](11407-a-failover-waits-for-a-stalled-file-system.md) | A failover waits for as long as the contact file's file system is stalled | stops |
 
-## Partly fixed: 61
+## Partly fixed: 63
 
 | Number | Bug | Harm |
 |---|---|---|
@@ -120,6 +118,8 @@ This page is generated. [The README](README.md) explains it.
 | [10351](10351-a-job-between-skips-for-a-lower-flood.md) | A job between the top one and a flood skips for the flood's sake | promise |
 | [10700](10700-full-cores-crowd-the-ranks-onto-few-workers.md) | On full cores, the ranks crowd onto ever fewer workers | stops |
 | [11300](11300-errors-of-skewed-series-cover-too-seldom.md) | Two errors cover the mean of a skewed series too seldom | wrong |
+| [11402](11402-some-reads-are-not-observed.md) | A state goes on although a file that it read unobserved has changed | wrong |
+| [11403](11403-unwritten-cells-in-hdf5-are-zeros.md) | Unwritten cells of an openPMD series in HDF5 are read as 0 | wrong |
 
 ## Fixed: 1427
 

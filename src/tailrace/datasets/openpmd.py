@@ -12,6 +12,7 @@ import xarray as xr
 from xarray.backends import BackendArray
 from xarray.core import indexing
 
+from tailrace.datasets import openpmd_hdf5
 from tailrace.datasets import openpmd_standard as standard
 from tailrace.datasets.openpmd_standard import OFFSET, POSITION
 from tailrace.protocol.arrays.shifts import column_name
@@ -31,6 +32,8 @@ class _Series:
         self.types: defaultdict[tuple[str, str, str], _Types] = defaultdict(_Types)
         """By species, record and component. A mesh has no species."""
         self._open: int | None = None
+        self._path = path
+        self._hdf5_files: dict[int, Path] = {}
 
     def note_types(self, iteration: Any) -> None:
         for species, records in [("", iteration.meshes), *iteration.particles.items()]:
@@ -49,7 +52,7 @@ class _Series:
         # A variable-based series lists blocks that an iteration lacks, and leaves those cells as they were.
         is_float = component.dtype.kind in "fc"
         mark = np.array(np.nan if is_float else _UNLIKELY_INTEGER).astype(component.dtype)
-        values, is_unwritten = self._read_over(mark, component), _unwritten(component)
+        values, is_unwritten = self._read_over(mark, component), self.unwritten(component)
         if not is_float and (values == mark).any():
             is_unwritten = is_unwritten | (values != self._read_over(0, component))
         is_unwritten = is_unwritten[key]
@@ -69,16 +72,26 @@ class _Series:
         self.series.flush()
         return values
 
+    def unwritten(self, component: Any) -> Any:
+        """Where nothing is stored, the library leaves a buffer unset for ADIOS2, and gives 0 for HDF5."""
+        blocks = None if component.constant or not all(component.shape) else self._blocks(component)
+        if blocks is None or any(list(extent) == list(component.shape) for _, extent in blocks):
+            return np.broadcast_to(False, component.shape)
+        is_unwritten = np.ones(component.shape, bool)
+        for offset, extent in blocks:
+            is_unwritten[*map(slice, offset, np.add(offset, extent))] = False
+        return is_unwritten
 
-def _unwritten(component: Any) -> Any:
-    """ADIOS2 stores only the blocks that were written, and the library leaves the rest of a buffer unset."""
-    blocks = [] if component.constant or not all(component.shape) else component.available_chunks()
-    if component.constant or any(list(block.extent) == list(component.shape) for block in blocks):
-        return np.broadcast_to(False, component.shape)
-    is_unwritten = np.ones(component.shape, bool)
-    for block in blocks:
-        is_unwritten[*map(slice, block.offset, np.add(block.offset, block.extent))] = False
-    return is_unwritten
+    def _blocks(self, component: Any) -> list[openpmd_hdf5.Block] | None:
+        if self.series.backend != "HDF5":
+            return [(block.offset, block.extent) for block in component.available_chunks()]
+        _, number, kind, *names = component.my_path().group
+        if int(number) not in self._hdf5_files:
+            self._hdf5_files[int(number)] = openpmd_hdf5.file_of(self._path, int(number))
+        folder = self.series.meshes_path if kind == "meshes" else self.series.particles_path
+        return openpmd_hdf5.stored_blocks(
+            self._hdf5_files[int(number)], "/".join(["data", number, folder, *names])
+        )
 
 
 def _holds(dtype: np.dtype[Any], values: Any) -> bool:
@@ -169,7 +182,7 @@ class _Species(Sequence["_IterationColumns"]):
             raise ValueError(f"{what} is missing")
         has_offset = key == POSITION and OFFSET in records
         component, *offsets = (records[name][part] for name in ([key, OFFSET] if has_offset else [key]))
-        if any(_unwritten(written).any() for written in (component, *offsets)):
+        if any(self._series.unwritten(written).any() for written in (component, *offsets)):
             raise ValueError(f"some rows of {what} were never written")
         values = self._series.load(component, dtype)
         if component.constant:  # FBPIC gives its charge and mass the length 1.

@@ -79,6 +79,27 @@ def test_cells_that_were_never_written_are_nan(path):
     assert_array_equal(values_of(path, lambda arrays: arrays["refined"]), [[1, 1, np.nan, np.nan]] * 2)
 
 
+@pytest.mark.parametrize("name", ["data.h5", "data_%T.h5", "data_%06T.h5"])
+@pytest.mark.parametrize("chunks", ["[2]", '"none"'])
+def test_chunks_and_datasets_that_hdf5_never_stored_are_nan(name, chunks, tmp_path):
+    options = f'{{"hdf5": {{"dataset": {{"chunks": {chunks}}}}}}}'
+    series = openpmd_api.Series(str(path := tmp_path / name), openpmd_api.Access.create, options)
+    series.meshes_path = "fields"
+    for step, length in enumerate([5, 0, 5 if "none" in chunks else 2]):
+        iteration = series.iterations[10 * step]
+        iteration.time = float(step)
+        for component in iteration.meshes["u"], iteration.meshes["E"]["x"], iteration.particles["ions"]["id"]:
+            component.reset_dataset(openpmd_api.Dataset(np.dtype(float), [5]))
+            if length:
+                component.store_chunk(np.zeros(length), [0], [length])
+    series.close()
+    expected = [[0] * 5, [np.nan] * 5, [0] * 5 if "none" in chunks else [0, 0, np.nan, np.nan, np.nan]]
+    assert_array_equal(values_of(path, lambda arrays: arrays["u"]), expected)
+    assert_array_equal(values_of(path, lambda arrays: arrays["E/x"]), expected)
+    with pytest.raises(ValueError, match="iteration 10 were never written"):
+        values_of(path, lambda arrays: arrays["ions"]["id"].max())
+
+
 def test_a_species_that_was_not_written_is_not_empty_and_spoils_no_mesh(path):
     for step, iteration in iterations(path, 2):
         store(iteration.meshes["rho"], np.ones(2))
