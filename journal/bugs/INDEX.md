@@ -122,7 +122,7 @@ This page is generated. [The README](README.md) explains it.
 | [11402](11402-some-reads-are-not-observed.md) | A state goes on although a file that it read unobserved has changed | wrong |
 | [11403](11403-unwritten-cells-in-hdf5-are-zeros.md) | Unwritten cells of an openPMD series in HDF5 are read as 0 | wrong |
 
-## Fixed: 1428
+## Fixed: 1429
 
 | Number | Bug | Harm |
 |---|---|---|
@@ -1549,6 +1549,7 @@ This page is generated. [The README](README.md) explains it.
 | [11204](11204-the-judge-blames-a-step-that-a-dead-rank-never-put.md) | The judge blames ranks for a step that a dead rank never put | none |
 | [11205](11205-the-status-says-that-one-worker-is-left.md) | The status says that one worker is left, although several serve | promise |
 | [11206](11206-a-value-names-a-skipped-step-as-a-gap.md) | After a restart and a quick redistribution, a value names a skipped step as a gap | promise |
+| [11251](11251-a-new-launch-draws-the-recorder-across-a-cut.md) | A recorder hands over to one that has already left | lost |
 | [11301](11301-a-growing-wave-passes-for-convergence.md) | A growing wave passes for convergence | wrong |
 | [11500](11500-a-new-cluster-counts-accepted-steps-as-skipped.md) | A new cluster counts a few accepted steps as skipped | wrong |
 | [11550](11550-the-engine-refuses-appends-to-a-numbered-file.md) | The engine refuses a program that numbers its files rightly, and appends to them | stops |

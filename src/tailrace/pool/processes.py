@@ -53,8 +53,8 @@ class Processes:
         """By role and task: when it was last started, and the pause until it may be again."""
 
     def started_on(self, machine: str) -> set[str]:
-        """The roles that another machine has started for the cluster."""
-        return set(self._listed_by(machine))
+        """The roles that another machine has started for the cluster, and has not retired since."""
+        return {role for role, started in self._listed_by(machine).items() if not started.is_retiring}
 
     def running(self) -> set[str]:
         self._by_role = {role: started for role, started in self._by_role.items() if started.is_alive}

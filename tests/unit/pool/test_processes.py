@@ -32,3 +32,18 @@ def test_each_submit_of_a_name_and_the_rest_of_each_is_a_task_of_its_own(tmp_pat
                 home._serve_jobs(mock.MagicMock(), wanted, {})
     starts = [signature(own.start).bind(*call.args, **call.kwargs) for call in own.start.call_args_list]
     assert len({start.arguments.get("task") for start in starts}) == 4
+
+
+def test_a_recorder_that_has_handed_over_does_not_pass_for_its_successors_successor(tmp_path):
+    (pool := PoolFolder(tmp_path)).lay_out()
+    (pool.processes / "m1").mkdir()
+    first, second = (processes.Processes(pool, machine, "cluster", "a", False) for machine in ("m1", "m2"))
+    with (
+        mock.patch.object(processes, "starting", start_unwatched=lambda _: 1),
+        mock.patch.object(processes, "_born", return_value=1),
+        mock.patch("psutil.Process"),
+    ):
+        first.start("job flux", print)
+        assert second.started_on("m1") == {"job flux"}
+        first.retire("job flux")
+        assert not second.started_on("m1")
