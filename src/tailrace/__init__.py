@@ -6,7 +6,7 @@ The public names load on first use, so that a rank never imports Dask.
 from importlib import import_module
 from typing import TYPE_CHECKING
 
-__version__ = "0.9.0.dev0"
+__version__ = "0.9.0"
 
 if TYPE_CHECKING:
     from tailrace import analyses as analyses
