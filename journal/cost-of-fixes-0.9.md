@@ -92,3 +92,20 @@ Each commit had 537 of 540 alerts within a second. That is 99.4%, where the goal
 
 The host was busy, so these runs cannot rank the commits. Every late alert, and every stall over the bound of 200 ms, fell in the three runs whose cores waited longest, for 12 to 30% of their time.
 Only the last pair waited about equally. There the new commit's worst alert was earlier, but it skipped 18 steps against 13 and kept the cores busier, so a cost to the lower jobs is not ruled out.
+
+## The release, in turn with 0.8.0
+
+`c074f04e` and `d30b32c6` ran in turn, six times each after a warm-up, on an idle 32-core AMD EPYC. The commands are those of [the figures](figures-of-0.9.md). Each figure is a run's median in ms, in the order of the runs.
+
+| | 0.8.0 | `d30b32c6` |
+|---|---|---|
+| S: stall | 0.56, 0.47, 0.48, 0.62, 0.49, 0.53 | 0.52, 0.46, 0.57, 0.51, 0.53, 0.55 |
+| S: worst stall | 2.11, 1.77, 0.58, 3.25, 0.71, 0.81 | 2.45, 1.99, 1.35, 0.75, 1.85, 1.26 |
+| S: the rank's threads, CPU | 0.42, 0.43, 0.41, 0.41, 0.45, 0.44 | 0.44, 0.47, 0.43, 0.44, 0.46, 0.49 |
+| S: alert | 7.4, 7.9, 7.3, 7.0, 8.2, 7.5 | 4.3, 4.8, 4.5, 4.4, 4.5, 5.4 |
+| S: last result | 33, 32, 29, 28, 35, 31 | 21, 26, 21, 21, 22, 26 |
+| L: stall | 27.3, 32.8, 30.9, 32.2, 33.5, 33.4 | 27.6, 32.1, failed, 31.2, 32.7, 31.8 |
+| L: alert | 6.2, 6.9, 6.2, 6.0, 6.3, 6.2 | 6.7, 6.9, failed, 6.6, 6.7, 6.7 |
+| L: last result | 302, 387, 282, 355, 276, 320 | 292, 374, failed, 346, 295, 306 |
+
+Both stalls lie within 0.8.0's range. On S the results come a third sooner, and a rank's threads take about 0.03 ms more. On L the alert comes about 0.4 ms later.

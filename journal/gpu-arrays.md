@@ -5,7 +5,7 @@
 Most fusion codes run on a GPU, and had to copy a whole block to the host for `put`, even where the contract reads a plane of it.
 
 No request for a GPU got one, over two days. So **nothing here is measured,** and only what the test device of `array-api-strict` can check is built.
-Three more requests before the release, ten minutes apart, got none either. Nor did two requests during the work on speed after 0.8.0, twenty minutes apart.
+Three more requests before the release, ten minutes apart, got none either. Nor did three before 0.9.0, or two requests during the work on speed after 0.8.0, twenty minutes apart.
 Three scripts are ready and have never run on one: [the product's `put`](gpu-put.py), which also checks each answer, [a probe](gpu-drain.py) of each way to get a block to the host,
 and [a check](gpu-check.py) of 25 jobs, types and layouts against the host's bits, with arrays that are still being computed and are overwritten at once. The first and the last pass with NumPy's arrays.
 

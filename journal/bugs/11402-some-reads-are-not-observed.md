@@ -25,7 +25,7 @@ Twenty lines of shell tools and Python libraries were observed before and after.
 
 ## What is still open
 
-A program that a step starts notes only paths. So `stat -c %s gain` counts for the file's presence, and not for its size. Noting its `stat` results was not tried: the date of every file that a tool walks past would then reset states.
+A program that a step starts notes only paths. It does not note these three calls at all ([11650](11650-a-tool-asks-about-its-own-output.md)), so `stat -c %s gain` is not observed. Noting its `stat` results was not tried: the date of every file that a tool walks past would then reset states.
 A static binary loads no stand-in, and would take tracing.
 
 ## Test
@@ -34,4 +34,4 @@ A static binary loads no stand-in, and would take tracing.
 
 ## Cost
 
-While reads are observed, each such call writes up to two events, as a `stat` does. A file that a started tool only asks about now counts by its presence.
+While reads are observed, each such call writes up to two events, as a `stat` does.

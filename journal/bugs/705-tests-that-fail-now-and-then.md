@@ -111,3 +111,5 @@ The same story failed in 2 of 45 runs on busy cores. Both times rank 0 held two 
 The test now demands that the last step which both ranks hold is accepted, and that any later one ends as `skipped`. Its wait for ten skipped steps looked at rank 0 alone, and now looks at both.
 
 With rank 1's promises ahead switched off, the ranks differ far more often. The old test then failed in 2 of 6 runs, and one of those failures was the product's: [11500](11500-a-new-cluster-counts-accepted-steps-as-skipped.md).
+
+The new test of 11001 then failed the first whole run. It killed the recorder once the store existed, which can be before the first row is in it, and the firing was rightly told again. It now waits for both rows.

@@ -123,7 +123,7 @@ This page is generated. [The README](README.md) explains it.
 | [11402](11402-some-reads-are-not-observed.md) | A state goes on although a file that it read unobserved has changed | wrong |
 | [11403](11403-unwritten-cells-in-hdf5-are-zeros.md) | Unwritten cells of an openPMD series in HDF5 are read as 0 | wrong |
 
-## Fixed: 1429
+## Fixed: 1430
 
 | Number | Bug | Harm |
 |---|---|---|
@@ -1556,6 +1556,7 @@ This page is generated. [The README](README.md) explains it.
 | [11550](11550-the-engine-refuses-appends-to-a-numbered-file.md) | The engine refuses a program that numbers its files rightly, and appends to them | stops |
 | [11551](11551-a-replacements-firing-waits-for-the-old-alert.md) | A replacement's firing is not told until the replaced alert has caught up | untold |
 | [11600](11600-openpmd-0.16-cannot-reopen-an-iteration.md) | With openpmd-api 0.16, a series of several iterations cannot be read | stops |
+| [11650](11650-a-tool-asks-about-its-own-output.md) | A step that tidies its own outputs with a shell tool loses its state at a restart | promise |
 
 ## Intended: 2
 

@@ -167,13 +167,18 @@ static int old_status(int version, int folder, const char *path, struct stat *st
         return note_status(old_status(version, AT_FDCWD, path, status, flags), status, CALLER); \
     }
 
+/* Started programs such as `mv` and `rm` ask in this way about their own outputs, which are no inputs of a step. */
+static void note_own_question(int folder, const char *path) {
+    if (!is_followed) note_path('e', folder, path);
+}
+
 #define STAT_AT_FUNCTIONS(bits)                                                                                  \
     STAND_IN(int, fstatat##bits, (int folder, const char *path, struct stat *status, int flags)) {               \
-        note_path('e', folder, path);                                                                            \
+        note_own_question(folder, path);                                                                         \
         return note_status(ORIGINAL(fstatat##bits)(folder, path, status, flags), status, CALLER);                \
     }                                                                                                            \
     STAND_IN(int, __fxstatat##bits, (int version, int folder, const char *path, struct stat *status, int flags)) { \
-        note_path('e', folder, path);                                                                            \
+        note_own_question(folder, path);                                                                         \
         return note_status(old_status(version, folder, path, status, flags), status, CALLER);                    \
     }
 
@@ -202,7 +207,7 @@ struct extended_status {
 /* A C library before 2.28 has none. Code that finds this one by its name is told so, and then asks by `stat`. */
 STAND_IN(int, statx, (int folder, const char *path, int flags, unsigned fields, struct extended_status *status)) {
     if (!ORIGINAL(statx)) return errno = ENOSYS, -1;
-    note_path('e', folder, path);
+    note_own_question(folder, path);
     if (ORIGINAL(statx)(folder, path, flags, fields, status)) return -1;
     struct stat plain = {.st_dev = makedev(status->device_major, status->device_minor), .st_ino = status->inode};
     return note_status(0, &plain, CALLER);

@@ -281,6 +281,11 @@ def test_dropped_results_blind_a_watch_that_was_paused_but_not_one_that_starts_l
     assert events(later_log)[0]["event"] == "fired"
 
 
+def statuses(kept):
+    rows = tailrace.open_results(kept)
+    return rows["hot"].status.values.tolist() if "hot" in rows else []
+
+
 def test_a_recorder_that_is_run_again_tells_of_what_fired_meanwhile(cluster, client, recipe, tmp_path):
     log, kept = tmp_path / "told", tmp_path / "kept"
     options = "--name", "again", "--keep", kept, "--notify", f"cat >> {log}"
@@ -288,7 +293,7 @@ def test_a_recorder_that_is_run_again_tells_of_what_fired_meanwhile(cluster, cli
         first.line("Recording job")
         with tailrace.Bridge(cluster.address, rank=0, size=1, arrays={"phi": BLOCK}) as bridge:
             put_all(bridge, 9, 0)
-            eventually(lambda: events(log) and "hot" in tailrace.open_results(kept))
+            eventually(lambda: events(log) and statuses(kept) == ["ok", "ok"])
             first.process.kill()
             first.wait()
             put_all(bridge, 9, 0)
@@ -353,17 +358,13 @@ def test_a_recorder_that_is_run_again_tells_of_a_firing_whose_row_was_missed(
     recipe.write_text(GATED.format(gate=str(gate), more=""))
     options = "--name", "owed", "--keep", kept, "--notify", f"cat >> {log}"
 
-    def statuses():
-        rows = tailrace.open_results(kept)
-        return rows["hot"].status.values.tolist() if "hot" in rows else []
-
     with Command("submit", cluster.address, recipe, *options) as first, ExitStack() as later:
         first.line("Recording job")
         with tailrace.Bridge(cluster.address, rank=0, size=1, arrays={"phi": BLOCK}) as bridge:
             put_all(bridge, 0, 9)
             bridge.redistribute({"phi": BLOCK})
             put_all(bridge, 0)
-            eventually(lambda: statuses() == ["ok", "missed", "ok"])
+            eventually(lambda: statuses(kept) == ["ok", "missed", "ok"])
             first.process.kill()
             first.wait()
             gate.touch()

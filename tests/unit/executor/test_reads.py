@@ -294,6 +294,11 @@ def test_a_size_that_compiled_code_asks_for_is_observed(tmp_path, call):
     assert "size gain" in reads_of("assert compiled.ask(b'gain') == 0", tmp_path, call)
 
 
+def test_a_started_tool_that_tidies_its_outputs_reads_none_of_them(tmp_path):
+    line = "subprocess.check_call('echo 1 > draft; mv draft plot; ln -sf plot link; rm -f old', shell=True)"
+    assert not {"plot", "link", "old"} & {read.split()[-1] for read in reads_of(line, tmp_path)}
+
+
 @pytest.mark.xfail(strict=True, raises=AssertionError, reason="bug 11402")
 def test_a_size_that_a_started_program_asks_for_is_observed(tmp_path):
     assert "size gain" in reads_of("subprocess.check_output(['stat', '-c%s', 'gain'])", tmp_path)
