@@ -41,6 +41,8 @@ It passes with a step every 0.5 s. It passes at the first test's 0.2 s too, wher
 
 An analysis with a large state catches up by only about four saved checkpoints for each save, as the last table shows. If the recorder is killed or its disk fails meanwhile, it stands still for up to 20 s, once, which can cost steps.
 
+A tester measured that on real processes, with a state of 64 MiB, a checkpoint on every step of 0.15 s, and one stall of 3 s. Of 130 steps, 27, 20 and 30 were skipped, against 8, 0 and 0 before.
+
 ## What did not work
 
 The first fix wanted only the latest checkpoint of each save from an analysis with a large state. Wanting them all was rejected on paper, since an analysis that is always behind would be held to the disk's pace. In the simulator, an analysis with a large state was kept 20 steps behind for 200 steps, with a checkpoint every 0.8 s:

@@ -1,4 +1,4 @@
-# Testing the last session's fixes
+# Testing the release's fixes
 
 The tester of the fixes, a model, read the changes from `ceb5a862` to `a8879531`, and tried them on real processes for half an hour. The pools' changes were not in its part.
 
