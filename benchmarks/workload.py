@@ -163,7 +163,7 @@ class Moments(NamedTuple):
     @classmethod
     def merge(cls, parts: Iterable["Moments"]) -> "Moments":
         *sums, peaks = zip(*parts, strict=True)
-        return cls(*map(sum, sums), max(peaks))
+        return cls(*map(sum, sums), min(peaks, key=lambda peak: (-peak[0], peak[1])))  # The first of equals.
 
 
 class Reference(NamedTuple):

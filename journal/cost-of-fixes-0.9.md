@@ -109,3 +109,5 @@ Only the last pair waited about equally. There the new commit's worst alert was 
 | L: last result | 302, 387, 282, 355, 276, 320 | 292, 374, failed, 346, 295, 306 |
 
 Both stalls lie within 0.8.0's range. On S the results come a third sooner, and a rank's threads take about 0.03 ms more. On L the alert comes about 0.4 ms later.
+
+[The run that failed](bugs/11502-a-benchmark-run-failed-its-check.md) is unexplained.

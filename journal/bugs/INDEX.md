@@ -2,7 +2,7 @@
 
 This page is generated. [The README](README.md) explains it.
 
-## Open: 48
+## Open: 49
 
 | Number | Bug | Harm |
 |---|---|---|
@@ -53,6 +53,7 @@ This page is generated. [The README](README.md) explains it.
 | [11406](11406-a-second-hung-machine-costs-90-seconds.md) | A second machine on which tasks hang costs 90 s | stops |
 | [11407](11407-a-failover-waits-for-a-stalled-file-system.md) | A failover waits for as long as the contact file's file system is stalled | stops |
 | [11501](11501-a-lower-jobs-last-skip-is-missed.md) | After SIGTERM, a lower job's row for the last accepted step may say `missed` | promise |
+| [11502](11502-a-benchmark-run-failed-its-check.md) | One run of the main benchmark failed its check of the answers | wrong |
 | [11552](11552-a-firing-during-a-handover-is-not-told.md) | A watch that begins just after a replacement misses the old job's last firings | untold |
 
 ## Partly fixed: 63

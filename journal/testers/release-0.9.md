@@ -14,6 +14,8 @@ Every case in the first two rows that did not pass [did not pass on 0.8.0 either
 The counts include second runs. Most of those gave a case what it had lacked: `TAILRACE_LAUNCH`, another Python, or libfaketime.
 340, 615, 8047 and 8409 reached no verdict on crowded cores, and passed on free ones. We did not trace that. 615 did so twice, and one of those runs hung.
 
-# The long checks
+## The long checks
 
 [Fourteen held](0.9-strict.md) with fresh seeds, before the last fixes.
+On the released source, `soak`, `endings`, `waking`, `campaign` and `neighbours-0` held with fresh seeds, and `combined-one-leg` and `mixed-priorities` with the seeds of CI. The others were not run on it.
+CI runs only those two. A seed fixes the faults but not their timing, so each further check is one more chance of a failure by chance.
